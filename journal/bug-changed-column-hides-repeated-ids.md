@@ -8,6 +8,10 @@
 Matches are never certain, because an id with an export date looks like an account with a billing month. They get the file refused as lines that cannot be classified,
 if one run has at least 8 plus three times as many as restarting row numbers would give by chance.
 
+**Two faults of the first version,** found by a model testing it. Independent files that were sorted alike and then numbered were refused, so row numbers alone are no longer queried
+(`SortedFilesThatEachNumberTheirRowsAreApplied`). An email column was an id column only in the smaller file, so the query also tries up to four more or fewer of the most distinct columns
+(`ColumnThatIsUniqueOnlyInASmallFileDoesNotHideRepeatedIds`). That still fails if such a column precedes the id and is as distinct. A row with known fields costs up to 18 more queried keys.
+
 **Tests.** `test_a_sorted_window_with_another_export_date_is_learned_once`, `ChangedColumnDoesNotHideRepeatedIds` and `AddedOrRemovedColumnsDoNotHideRepeatedIds`.
 `DatedFilesThatEachNumberTheirRowsAreApplied` guards against refusals of new files.
 

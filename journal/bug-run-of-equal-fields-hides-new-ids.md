@@ -4,8 +4,10 @@
 
 **Cause.** A run of equal fields made all its rows certain repeats, whatever their ids.
 
-**Fix.** If ids confirm some repeats, rows that they do not confirm are listed as uncertain, unless 8 of them are consecutive.
+**Fix.** If ids confirm some repeats, rows that they do not confirm are listed as uncertain.
 
-**Test.** `NewIdsThatExtendARunOfEqualFieldsAreNotCalledRepeats`.
+**Failed attempt.** An exception for 8 consecutive rows lost 337 of 380 recurring payments with new ids.
+
+**Tests.** `NewIdsThatExtendARunOfEqualFieldsAreNotCalledRepeats` and `ManyNewIdsWithRecurringFieldsAreNotCalledRepeats`.
 
 **Cost.** The user must compare those lines. Without matching ids, nothing distinguishes such a row from a repeat.

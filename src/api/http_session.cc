@@ -208,8 +208,8 @@ Status HttpSession::StartOperation(Operation operation, HttpMessage& message) {
     ASSIGN_OR_RETURN(std::string producer_id, ParseProducerId(message.target));
     pipeline_.StartProducerQuery(std::move(producer_id));
   } else if (operation == Operation::kRowKeys) {
-    ASSIGN_OR_RETURN(std::vector<uint64_t> keys, ParseRowKeyQuery(message.body));
-    pipeline_.StartRowKeyQuery(std::move(keys));
+    ASSIGN_OR_RETURN(runtime::RowKeyQuery query, ParseRowKeyQuery(message.body));
+    pipeline_.StartRowKeyQuery(std::move(query));
   } else if (operation == Operation::kStatus || operation == Operation::kMetrics) {
     pipeline_.StartStatusQuery();
   }

@@ -149,9 +149,9 @@ void RequestPipeline::StartProducerQuery(std::string producer_id) {
                               MakeHandler<runtime::ProducerReply>(requests_.size() - 1));
 }
 
-void RequestPipeline::StartRowKeyQuery(std::vector<uint64_t> keys) {
-  SetSize(requests_.back(), 0, 2 * keys.size() * sizeof(uint64_t));
-  server_.service.FindRowTags(std::move(keys),
+void RequestPipeline::StartRowKeyQuery(runtime::RowKeyQuery query) {
+  SetSize(requests_.back(), 0, 2 * query.keys.size() * sizeof(uint64_t));
+  server_.service.FindRowTags(std::move(query),
                               MakeHandler<runtime::ProducerReply>(requests_.size() - 1));
 }
 

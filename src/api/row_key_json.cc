@@ -39,7 +39,7 @@ StatusOr<std::vector<uint64_t>> ParseHexIntegers(std::string_view text, std::str
   return integers;
 }
 
-StatusOr<std::vector<uint64_t>> ParseRowKeyQuery(std::string& body) {
+StatusOr<runtime::RowKeyQuery> ParseRowKeyQuery(std::string& body) {
   constexpr size_t kMaxBodyBytes = 2 * kDigitCount * runtime::kMaxQueriedRowKeyCount;
   if (body.size() > kMaxBodyBytes) {
     return MakeError(StatusCode::kOutOfRange, "the body exceeds the limit of {} bytes",
@@ -47,12 +47,16 @@ StatusOr<std::vector<uint64_t>> ParseRowKeyQuery(std::string& body) {
   }
   simdjson::ondemand::parser parser;
   std::string_view text;
+  std::string_view tag_text = "0000000000000000";
   RETURN_IF_ERROR(
       ReadDocument(parser, body, RequireDistinctKeys([&](std::string_view key, JsonValue& value) {
+                     if (key == "excluded_row_tag") return ReadScalarText(value, tag_text);
                      if (key != "row_keys") return MakeUnknownKeyError(key);
                      return ReadScalarText(value, text);
                    })));
-  return ParseHexIntegers(text, "row_keys", runtime::kMaxQueriedRowKeyCount);
+  ASSIGN_OR_RETURN(auto keys, ParseHexIntegers(text, "row_keys", runtime::kMaxQueriedRowKeyCount));
+  ASSIGN_OR_RETURN(const auto tags, ParseHexIntegers(tag_text, "excluded_row_tag", 1));
+  return runtime::RowKeyQuery{std::move(keys), tags.front()};
 }
 
 }  // namespace neurocut::api

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "runtime/gateway_service.h"
 
 namespace neurocut::api {
 
@@ -17,6 +18,6 @@ StatusOr<std::vector<uint64_t>> ParseHexIntegers(std::string_view text, std::str
                                                  size_t max_count);
 
 // Parses the body of POST /v1/row-keys. Only the capacity of `body` changes.
-StatusOr<std::vector<uint64_t>> ParseRowKeyQuery(std::string& body);
+StatusOr<runtime::RowKeyQuery> ParseRowKeyQuery(std::string& body);
 
 }  // namespace neurocut::api

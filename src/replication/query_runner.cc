@@ -36,10 +36,11 @@ void QueryRunner::GetProducer(std::string producer_id,
   EnqueueProducerQuery(std::move(request), std::move(on_reply));
 }
 
-void QueryRunner::FindRowTags(std::span<const uint64_t> keys,
+void QueryRunner::FindRowTags(const runtime::RowKeyQuery& query,
                               runtime::ReplyHandler<runtime::ProducerReply> on_reply) {
   wire::ProducerQuery request;
-  request.mutable_row_keys()->Assign(keys.begin(), keys.end());
+  request.mutable_row_keys()->Assign(query.keys.begin(), query.keys.end());
+  request.set_excluded_row_tag(query.excluded_tag);
   EnqueueProducerQuery(std::move(request), std::move(on_reply));
 }
 

@@ -4,7 +4,6 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <span>
 #include <string>
 
 #include "replication/version_reader.h"
@@ -21,7 +20,7 @@ class QueryRunner {
 
   void GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply);
   void GetProducer(std::string producer_id, runtime::ReplyHandler<runtime::ProducerReply> on_reply);
-  void FindRowTags(std::span<const uint64_t> keys,
+  void FindRowTags(const runtime::RowKeyQuery& query,
                    runtime::ReplyHandler<runtime::ProducerReply> on_reply);
   void GetFullLineage(runtime::ReplyHandler<runtime::ProducerReply> on_reply);
   void HandleReply(wire::QueryReply& reply);

@@ -195,7 +195,8 @@ void ControllerNode::HandleProducerQuery(NodeId gateway, const wire::ProducerQue
   *message.mutable_query_reply()->mutable_producer() =
       log_.applied_batch_table().GetProducer(query.producer_id());
   for (const uint64_t tag : log_.applied_batch_table().FindRowTags(
-           {query.row_keys().data(), static_cast<size_t>(query.row_keys_size())})) {
+           {query.row_keys().data(), static_cast<size_t>(query.row_keys_size())},
+           {.excluded_tag = query.excluded_row_tag()})) {
     message.mutable_query_reply()->add_row_tags(tag);
   }
   if (query.returns_lineage()) {

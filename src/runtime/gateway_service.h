@@ -109,6 +109,11 @@ struct StatusReply {
   }
 };
 
+struct RowKeyQuery {
+  std::vector<uint64_t> keys;
+  uint64_t excluded_tag = 0;  // Batches with this tag are ignored.
+};
+
 struct ProducerReply {
   Version version;  // The ranges include every batch that was acknowledged before the request.
   std::vector<wire::SequenceRange> ranges;
@@ -150,7 +155,7 @@ class GatewayService {
   virtual void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) = 0;
   // For each key, the tag of the oldest batch with it that the model has, or 0.
   // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the keys.
-  virtual void FindRowTags(std::vector<uint64_t> /*keys*/, ReplyHandler<ProducerReply> on_reply) {
+  virtual void FindRowTags(RowKeyQuery /*query*/, ReplyHandler<ProducerReply> on_reply) {
     on_reply(absl::UnavailableError("this service stores no row keys"));
   }
   // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the request.

@@ -214,13 +214,15 @@ class FakeService final : public runtime::GatewayService {
     on_reply(std::move(reply));
   }
 
-  void FindRowTags(std::vector<uint64_t> keys,
+  void FindRowTags(runtime::RowKeyQuery query,
                    runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
     const std::lock_guard lock(mutex_);
     runtime::ProducerReply reply{version_};
-    for (const uint64_t key : keys) {
+    for (const uint64_t key : query.keys) {
       auto [entry, end] = row_keys_.equal_range(key);
-      while (entry != end && applied_batches_[entry->second.first].is_undone) ++entry;
+      while (entry != end && (applied_batches_[entry->second.first].is_undone ||
+                              entry->second.second == query.excluded_tag))
+        ++entry;
       reply.row_tags.push_back(entry == end ? 0 : entry->second.second);
     }
     on_reply(std::move(reply));

@@ -73,6 +73,10 @@ def test_row_keys_outlast_a_crash_and_an_export(start_cluster, tmp_path):
     for gateway in cluster.get_gateway(), copy.get_gateway():
         reply = gateway.send_until_decided("/v1/row-keys", query).body
         assert reply["row_tags"] == format_keys([0, 1, 2, 3, 0])
+        reply = gateway.send_until_decided(
+            "/v1/row-keys", query | {"excluded_row_tag": format_keys([2])}
+        ).body
+        assert reply["row_tags"] == format_keys([0, 1, 0, 3, 0])
 
 
 def test_one_of_the_batches_that_share_a_unique_row_key_is_applied(start_cluster):

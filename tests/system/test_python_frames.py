@@ -82,23 +82,36 @@ def test_verbatim_fields_have_the_text_of_to_csv(start_cluster, tmp_path):
             assert next(client.score_in_batches(variant)).logits == expected
 
 
-def test_integers_with_a_missing_value_are_refused_in_a_verbatim_field(start_cluster, tmp_path):
+@pytest.fixture
+def verbatim_client(start_cluster, tmp_path):
     model = tmp_path / "verbatim.toml"
     model.write_text(
         '[features]\ncategorical = ["code"]\nverbatim = ["code"]\n[network]\nneurons = 2000\n'
     )
+    with Client(start_cluster(model=model, servers=1).list_urls()) as client:
+        yield client
+
+
+def test_integers_with_a_missing_value_are_refused_in_a_verbatim_field(verbatim_client):
     rows = [{"code": 7}, {"code": None}]
     frame = pd.DataFrame(rows)
-    with Client(start_cluster(model=model, servers=1).list_urls()) as client:
-        producer = Producer(client, "ledger")
-        for dtype in "float64", "float32", "Float64", "category", object:
-            with pytest.raises(NeurocutError, match=r'"code".*7 or 7\.0.*Int64'):
-                client.score_rows(frame.astype(dtype))
-        with pytest.raises(NeurocutError, match="Int64"):
-            producer.send_batch(frame, [1, 0])
-        producer.send_batch(frame.astype("Int64"), [1, 0])
-        expected = client.score_rows(rows).logits
-        assert client.score_rows(frame.astype("Int64")).logits == expected
-        assert client.score_rows(frame.tail(1)).logits == expected[1:]
-        expected = client.score_rows([{"code": "7.0"}, {}]).logits
-        assert client.score_rows(frame.astype("string")).logits == expected
+    producer = Producer(verbatim_client, "ledger")
+    for dtype in "float64", "float32", "Float64", "category", object:
+        with pytest.raises(NeurocutError, match=r'"code".*7 or 7\.0.*Int64'):
+            verbatim_client.score_rows(frame.astype(dtype))
+    with pytest.raises(NeurocutError, match="Int64"):
+        producer.send_batch(frame, [1, 0])
+    producer.send_batch(frame.astype("Int64"), [1, 0])
+    expected = verbatim_client.score_rows(rows).logits
+    assert verbatim_client.score_rows(frame.astype("Int64")).logits == expected
+    assert verbatim_client.score_rows(frame.tail(1)).logits == expected[1:]
+    expected = verbatim_client.score_rows([{"code": "7.0"}, {}]).logits
+    assert verbatim_client.score_rows(frame.astype("string")).logits == expected
+
+
+def test_padded_texts_are_refused_in_a_verbatim_field(verbatim_client):
+    frame = pd.DataFrame({"code": ["1.10  ", None]})
+    with pytest.raises(NeurocutError, match=r'"code".*str\.strip'):
+        verbatim_client.score_rows(frame)
+    expected = verbatim_client.score_rows([{"code": "1.10"}, {}]).logits
+    assert verbatim_client.score_rows(frame["code"].str.strip().to_frame()).logits == expected

@@ -170,6 +170,13 @@ def test_a_short_overlap_without_ids_is_learned_once(trainer):
     check_row_count(trainer.count_applied_rows(), len(ROWS))
 
 
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="they may be new events")
+def test_a_scattered_extract_without_ids_is_learned_once(trainer):
+    for rows in ROWS, ROWS[5::10]:
+        trainer.train_rows([row | {"id": ""} for row in rows], check=False)
+    check_row_count(trainer.count_applied_rows(), len(ROWS))
+
+
 def test_a_sorted_window_with_another_export_date_is_learned_once(trainer):
     trainer.train_rows([row | {"exported": "monday"} for row in ROWS[:1000]])
     rows = sorted(ROWS[900:], key=lambda row: row["amount"])

@@ -67,6 +67,14 @@ def format_verbatim_column(name: str, values: list[Any]) -> list[str | None]:
             f'{present_values[0]}; convert the column with astype("Int64") for the first, or '
             'astype("string") for the second',
         )
+    for text in texts:
+        if text and text != text.strip(" \t"):
+            raise NeurocutError(
+                "invalid_argument",
+                f'verbatim field "{name}": {text!r} loses its padding as an unquoted CSV '
+                "cell, and keeps it in JSON; convert the column with str.strip() for the first, "
+                'or pass to_dict("records") for the second',
+            )
     return texts
 
 

@@ -17,7 +17,8 @@
 namespace neurocut::tools {
 namespace {
 
-// Stored anchors depend on these three, and on kWindowDistinctRows.
+// Stored anchors depend on these four.
+constexpr size_t kWindowDistinctRows = 8;
 constexpr size_t kMaxWindowRows = 256;
 constexpr size_t kLowestRowCount = 12;  // In the anchor of a file's lowest row hashes.
 constexpr uint64_t kLowestRowsSeed = 1;

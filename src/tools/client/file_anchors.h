@@ -18,7 +18,6 @@
 namespace neurocut::tools {
 
 inline constexpr uint64_t kNoWindow = UINT64_MAX;
-inline constexpr size_t kWindowDistinctRows = 8;
 
 struct Anchor {
   std::string producer_id;

@@ -10,7 +10,25 @@ namespace {
 constexpr size_t kSampleRowCount = 1000;
 constexpr size_t kMaxCandidateCount = 32;
 
+bool IsRowNumber(uint64_t name_hash, std::span<const uint64_t> values) {
+  uint64_t number = values.front() == HashCellValue(name_hash, "0") ? 0 : 1;
+  return std::ranges::all_of(values, [&](uint64_t value) {
+    return value == HashCellValue(name_hash, std::to_string(number++));
+  });
+}
+
 }  // namespace
+
+uint64_t RankedColumns::HashValues(uint64_t row_index, size_t column_count) const {
+  uint64_t sum = 0;
+  for (const Column& column : std::span(columns).first(column_count))
+    sum += column.values[row_index];
+  return sum;
+}
+
+bool RankedColumns::AreRowNumbers(size_t column_count) const {
+  return std::ranges::all_of(std::span(columns).first(column_count), &Column::is_row_number);
+}
 
 void IdColumnFinder::AddRow(std::span<const CellHash> cells) {
   if (row_count_ > 0) return AppendCandidateCells(cells);
@@ -20,19 +38,23 @@ void IdColumnFinder::AddRow(std::span<const CellHash> cells) {
 
 void IdColumnFinder::FinishInput() {
   if (row_count_ == 0) SelectCandidateColumns();
+  for (auto& [name, candidate] : candidate_columns_) candidate.values.resize(row_count_);
 }
 
-std::vector<uint64_t> IdColumnFinder::ComputeIdHashes(uint64_t prefix_row_count,
-                                                      uint64_t distinct_row_count) const {
-  std::vector<uint64_t> id_hashes(row_count_);
-  for (const auto& [name, values] : candidate_columns_) {
-    std::vector<uint64_t> prefix_values = values;
-    prefix_values.resize(prefix_row_count);
-    if (!DistinguishesRows(CountDistinctHashes(std::move(prefix_values)), distinct_row_count))
-      continue;
-    for (size_t index = 0; index < values.size(); ++index) id_hashes[index] += values[index];
+RankedColumns IdColumnFinder::RankColumns(uint64_t prefix_row_count,
+                                          uint64_t distinct_row_count) const {
+  RankedColumns ranked;
+  for (const auto& [name, candidate] : candidate_columns_) {
+    const auto prefix = std::span(candidate.values).first(prefix_row_count);
+    const size_t distinct_count = CountDistinctHashes({prefix.begin(), prefix.end()});
+    ranked.columns.push_back(
+        {candidate.values, distinct_count, candidate.file_order, IsRowNumber(name, prefix)});
+    if (DistinguishesRows(distinct_count, distinct_row_count)) ++ranked.id_column_count;
   }
-  return id_hashes;
+  std::ranges::sort(ranked.columns, {}, [&](const RankedColumns::Column& column) {
+    return std::pair(prefix_row_count - column.distinct_count, column.file_order);
+  });
+  return ranked;
 }
 
 void IdColumnFinder::SelectCandidateColumns() {
@@ -43,8 +65,11 @@ void IdColumnFinder::SelectCandidateColumns() {
       if (values.insert(cell.value).second) ++distinct_counts[cell.name];
     }
   }
-  for (const auto& [name, distinct_count] : distinct_counts) {
-    if (2 * distinct_count > sample_rows_.size()) candidate_columns_.try_emplace(name);
+  for (const std::vector<CellHash>& cells : sample_rows_) {
+    for (const CellHash& cell : cells) {
+      if (2 * distinct_counts[cell.name] <= sample_rows_.size()) continue;
+      candidate_columns_.try_emplace(cell.name, Candidate{.file_order = candidate_columns_.size()});
+    }
   }
   if (candidate_columns_.size() > kMaxCandidateCount) candidate_columns_.clear();
   for (const std::vector<CellHash>& cells : sample_rows_) AppendCandidateCells(cells);
@@ -56,8 +81,8 @@ void IdColumnFinder::AppendCandidateCells(std::span<const CellHash> cells) {
   for (const CellHash& cell : cells) {
     const auto column = candidate_columns_.find(cell.name);
     if (column == candidate_columns_.end()) continue;
-    column->second.resize(row_count_);
-    column->second.back() += cell.value;
+    column->second.values.resize(row_count_);
+    column->second.values.back() += cell.value;
   }
 }
 

@@ -172,6 +172,10 @@ uint64_t HashFields(const TableRow& row, const TableOptions& options) {
   return HashRowWithLabel(row, /*label=*/false, options).as_float32;
 }
 
+uint64_t HashCellValue(uint64_t name_hash, std::string_view canonical_text) {
+  return HashBytes(canonical_text, name_hash);
+}
+
 OtherColumnHasher::ValueHashes OtherColumnHasher::AddRow(const TableRow& row,
                                                          const TableOptions& options) {
   uint64_t sum = 0;
@@ -184,8 +188,8 @@ OtherColumnHasher::ValueHashes OtherColumnHasher::AddRow(const TableRow& row,
       return;
     ++hashes_.value_count;
     const uint64_t name_hash = HashBytes(NormalizeText(name));
-    cells_.push_back(
-        {name_hash, HashBytes(CanonicalizeOtherCell(text, options.has_decimal_comma), name_hash)});
+    cells_.push_back({name_hash, HashCellValue(name_hash, CanonicalizeOtherCell(
+                                                              text, options.has_decimal_comma))});
     sum += cells_.back().value;
   };
   for (const auto& [name, text] : row.other_cells) add_cell(name, text);

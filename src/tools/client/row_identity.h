@@ -43,6 +43,8 @@ struct CellHash {
   uint64_t value = 0;  // Also depends on the name.
 };
 
+uint64_t HashCellValue(uint64_t name_hash, std::string_view canonical_text);
+
 // The result is independent of the order of the columns. Not thread-safe.
 class OtherColumnHasher {
  public:

@@ -36,17 +36,25 @@ uint64_t ComputeProgressKey(uint64_t tag, uint64_t bit_width) {
   return HashBytes(ViewBytes(std::array{tag, bit_width}), HashBytes("progress"));
 }
 
-StatusOr<std::vector<uint64_t>> FetchTags(BlockingClient& client, std::span<const uint64_t> keys) {
+StatusOr<std::vector<uint64_t>> FetchTags(BlockingClient& client, std::span<const uint64_t> keys,
+                                          uint64_t excluded_tag = 0) {
+  const std::string body =
+      fmt::format(R"({{"row_keys":"{}","excluded_row_tag":"{}"}})", api::FormatHexIntegers(keys),
+                  api::FormatHexIntegers(std::array{excluded_tag}));
   ASSIGN_OR_RETURN(
       const std::string text,
-      ConvertResponse(
-          client.Post("/v1/row-keys",
-                      fmt::format(R"({{"row_keys":"{}"}})", api::FormatHexIntegers(keys))),
-          [](const nlohmann::json& json) { return json.at("row_tags").get<std::string>(); }));
+      ConvertResponse(client.Post("/v1/row-keys", body), [](const nlohmann::json& json) {
+        return json.at("row_tags").get<std::string>();
+      }));
   StatusOr<std::vector<uint64_t>> tags = api::ParseHexIntegers(text, "row_tags", keys.size());
   if (tags.ok() && tags->size() == keys.size()) return tags;
   return MakeResponseError("expected one tag for each row key");
 }
+
+struct OwnParts {
+  absl::flat_hash_set<uint32_t> producer_id_hashes;
+  uint64_t excluded_tag = 0;
+};
 
 struct TaggedRow {
   uint64_t index = 0;
@@ -57,8 +65,7 @@ struct TaggedRow {
 // sends one query at a time, because controllers answer on the thread that commits steps.
 StatusOr<std::vector<TaggedRow>> SelectStoredRows(BlockingClient& client,
                                                   std::span<const RowInterval> rows,
-                                                  const absl::flat_hash_set<uint32_t>& own_parts,
-                                                  const auto& get_key) {
+                                                  const OwnParts& own_parts, const auto& get_key) {
   std::vector<TaggedRow> stored_rows;
   std::vector<uint64_t> indices;
   std::vector<uint64_t> keys;
@@ -67,9 +74,12 @@ StatusOr<std::vector<TaggedRow>> SelectStoredRows(BlockingClient& client,
       indices.push_back(index);
       keys.push_back(get_key(index));
       if (keys.size() < runtime::kMaxQueriedRowKeyCount && index + 1 < rows.back().end) continue;
-      ASSIGN_OR_RETURN(const std::vector<uint64_t> tags, FetchTags(client, keys));
+      ASSIGN_OR_RETURN(const std::vector<uint64_t> tags,
+                       FetchTags(client, keys, own_parts.excluded_tag));
       for (size_t offset = 0; offset < tags.size(); ++offset) {
-        if (tags[offset] == 0 || own_parts.contains(tags[offset] >> kRowCountBits)) continue;
+        if (tags[offset] == 0 ||
+            own_parts.producer_id_hashes.contains(tags[offset] >> kRowCountBits))
+          continue;
         stored_rows.push_back({indices[offset], tags[offset]});
       }
       indices.clear();
@@ -89,32 +99,45 @@ std::vector<RowInterval> ListIntervals(std::span<const TaggedRow> rows) {
 // them.
 uint64_t SaltPartialKey(uint64_t key) { return HashBytes("top level", key); }
 
-// Returns those of `rows` whose columns in `key` a part other than `own_parts` has, in a row with
-// or without further columns.
-StatusOr<std::vector<TaggedRow>> SelectPartialMatches(
-    BlockingClient& client, std::span<const RowSpool::RowKeys> keys,
-    uint64_t RowSpool::RowKeys::* key, const std::vector<RowInterval>& rows,
-    const absl::flat_hash_set<uint32_t>& own_parts) {
+// Like SelectStoredRows for a key of some columns. The stored row may have further ones.
+StatusOr<std::vector<TaggedRow>> SelectPartialMatches(BlockingClient& client,
+                                                      const std::vector<RowInterval>& rows,
+                                                      const OwnParts& own_parts,
+                                                      const auto& get_key) {
   ASSIGN_OR_RETURN(auto matches, SelectStoredRows(client, rows, own_parts, [&](uint64_t index) {
-                     return SaltPartialKey(keys[index].*key);
+                     return SaltPartialKey(get_key(index));
                    }));
   ASSIGN_OR_RETURN(const auto unsalted_matches,
                    SelectStoredRows(client, SubtractIntervals(rows, ListIntervals(matches)),
-                                    own_parts, [&](uint64_t index) { return keys[index].*key; }));
+                                    own_parts, get_key));
   std::ranges::copy(unsalted_matches, std::back_inserter(matches));
   return matches;
 }
 
-// Returns those of `rows` that have a value in an id column.
-std::vector<RowInterval> SelectRowsWithIds(std::span<const RowSpool::RowKeys> keys,
-                                           std::span<const RowInterval> rows) {
-  std::vector<RowInterval> selected_rows;
-  for (const RowInterval& interval : rows) {
-    for (uint64_t index = interval.begin; index < interval.end; ++index) {
-      if (keys[index].id_columns != keys[index].fields) selected_rows.push_back({index, index + 1});
-    }
+// Returns those of `rows` whose fields and ids another part has. A column such as an email address
+// is an id column only in small files, so that part may have had a few more or fewer.
+StatusOr<std::vector<TaggedRow>> SelectIdMatches(BlockingClient& client, const RowSpool& spool,
+                                                 std::vector<RowInterval> rows,
+                                                 const OwnParts& own_parts) {
+  constexpr size_t kMaxCountDifference = 4;
+  const RankedColumns& ranked = spool.ranked_columns();
+  std::vector<TaggedRow> id_matches;
+  if (ranked.id_column_count == 0) return id_matches;
+  const size_t min_count =
+      ranked.id_column_count - std::min(ranked.id_column_count - 1, kMaxCountDifference);
+  const size_t max_count =
+      std::min(ranked.columns.size(), ranked.id_column_count + kMaxCountDifference);
+  for (size_t count = min_count; count <= max_count; ++count) {
+    // Files that are sorted alike have equal fields under many equal row numbers.
+    if (ranked.AreRowNumbers(count)) continue;
+    const auto get_key = [&](uint64_t index) { return spool.ComputeIdKey(index, ranked, count); };
+    ASSIGN_OR_RETURN(const auto matches, SelectPartialMatches(client, rows, own_parts, get_key));
+    std::ranges::copy_if(matches, std::back_inserter(id_matches), [&](const TaggedRow& row) {
+      return get_key(row.index) != spool.row_keys()[row.index].fields;
+    });
+    rows = SubtractIntervals(std::move(rows), ListIntervals(id_matches));
   }
-  return MergeIntervals(std::move(selected_rows));
+  return id_matches;
 }
 
 // Whether one part has more of `id_matches` than chance explains, although each file may number its
@@ -137,9 +160,8 @@ bool ExceedsChanceMatches(const RowSpool& spool, uint64_t compared_row_count,
   });
 }
 
-// If ids confirm some of `repeats`, then the earlier file had the same
-// id columns, and the others may be new events. Removes and returns those that fill no window by
-// themselves.
+// If ids confirm some of `repeats`, then the earlier file had the same id columns, and the others
+// may be new events. Removes and returns those.
 std::vector<RowInterval> ExtractUnconfirmedRows(std::vector<RowInterval>& repeats,
                                                 std::span<const TaggedRow> column_matches,
                                                 std::span<const TaggedRow> id_matches) {
@@ -147,8 +169,6 @@ std::vector<RowInterval> ExtractUnconfirmedRows(std::vector<RowInterval>& repeat
   std::vector<RowInterval> unconfirmed_rows = SubtractIntervals(
       SubtractIntervals(repeats, ListIntervals(column_matches)), ListIntervals(id_matches));
   if (CountRows(unconfirmed_rows) == CountRows(repeats)) return {};
-  std::erase_if(unconfirmed_rows,
-                [](RowInterval rows) { return rows.size() >= kWindowDistinctRows; });
   repeats = SubtractIntervals(std::move(repeats), unconfirmed_rows);
   return unconfirmed_rows;
 }
@@ -327,19 +347,22 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
 }
 
 StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<RowInterval> rows,
-                                            std::span<const std::string> own_producer_ids) const {
+                                            std::span<const std::string> own_producer_ids,
+                                            uint64_t excluded_tag) const {
   rows = MergeIntervals(std::move(rows));
-  absl::flat_hash_set<uint32_t> own_parts;
-  for (const std::string& id : own_producer_ids) own_parts.insert(HashProducerId(id));
+  OwnParts own_parts{.excluded_tag = excluded_tag};
+  for (const std::string& id : own_producer_ids)
+    own_parts.producer_id_hashes.insert(HashProducerId(id));
   const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();
   // A tag names only the oldest part with a key, so an own part's tag can hide another file's row.
   ASSIGN_OR_RETURN(auto field_matches,
-                   SelectStoredRows(client, rows, /*own_parts=*/{},
+                   SelectStoredRows(client, rows, OwnParts{.excluded_tag = excluded_tag},
                                     [&](uint64_t index) { return keys[index].fields; }));
   if (field_matches.empty()) return RowMatches{.absent_rows = std::move(rows)};
   const std::vector<RowInterval> candidates = ListIntervals(field_matches);
-  std::erase_if(field_matches,
-                [&](const TaggedRow& row) { return own_parts.contains(row.tag >> kRowCountBits); });
+  std::erase_if(field_matches, [&](const TaggedRow& row) {
+    return own_parts.producer_id_hashes.contains(row.tag >> kRowCountBits);
+  });
   RowMatches matches{.absent_rows = SubtractIntervals(rows, candidates)};
   ASSIGN_OR_RETURN(const auto column_matches,
                    SelectStoredRows(client, candidates, own_parts,
@@ -350,10 +373,8 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
                    }));
   ASSIGN_OR_RETURN(
       const auto id_matches,
-      SelectPartialMatches(
-          client, keys, &RowSpool::RowKeys::id_columns,
-          SelectRowsWithIds(keys, SubtractIntervals(candidates, ListIntervals(column_matches))),
-          own_parts));
+      SelectIdMatches(client, spool_, SubtractIntervals(candidates, ListIntervals(column_matches)),
+                      own_parts));
   SharedRows shared = {column_matches, RemoveRowsWithoutIds(spool_, column_matches)};
   if (!spool_.has_row_ids()) {
     ASSIGN_OR_RETURN(shared, ClassifyEqualRows(client, spool_, &RowSpool::RowKeys::columns,
@@ -390,10 +411,10 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
     AddIdMatches(spool_, CountRows(rows), id_matches, matches);
   }
   if (spool_.has_top_level_ids()) {
-    ASSIGN_OR_RETURN(
-        const auto top_level_matches,
-        SelectPartialMatches(client, keys, &RowSpool::RowKeys::top_level_columns,
-                             SubtractIntervals(candidates, matches.repeated_rows), own_parts));
+    ASSIGN_OR_RETURN(const auto top_level_matches,
+                     SelectPartialMatches(
+                         client, SubtractIntervals(candidates, matches.repeated_rows), own_parts,
+                         [&](uint64_t index) { return keys[index].top_level_columns; }));
     AddAmbiguousRows(ListIntervals(RemoveRowsWithoutIds(spool_, top_level_matches)), matches);
   }
   return matches;
@@ -427,9 +448,14 @@ void FileRowKeys::MatchOwnRows(uint64_t first_row_index, RowMatches& matches) co
     const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();
     const auto column_matches =
         select_equal_rows([&](uint64_t index) { return keys[index].columns; });
-    const std::vector<uint64_t> id_keys = spool_.ComputeIdKeys(first_row_index);
+    const RankedColumns ranked = spool_.RankColumns(first_row_index);
+    const size_t count = ranked.id_column_count;
+    const bool restarts_row_numbers =
+        ranked.AreRowNumbers(count) &&
+        ranked.HashValues(first_row_index, count) == ranked.HashValues(0, count);
     id_matches = select_equal_rows([&](uint64_t index) {
-      return id_keys[index] == keys[index].fields ? kNoWindow : id_keys[index];
+      const uint64_t key = spool_.ComputeIdKey(index, ranked, count);
+      return key == keys[index].fields || restarts_row_numbers ? kNoWindow : key;
     });
     std::ranges::copy(ListIntervals(RemoveRowsWithoutIds(spool_, column_matches)),
                       std::back_inserter(repeats));

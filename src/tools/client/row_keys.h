@@ -47,9 +47,11 @@ class FileRowKeys {
                                  uint64_t end_offset, bool is_first_batch,
                                  std::optional<uint64_t> searched_version) const;
 
-  // Compares `rows` with those of all parts except `own_producer_ids`.
+  // Compares `rows` with those of all parts except `own_producer_ids`. The keys of those hide the
+  // same keys of later batches, unless they have `excluded_tag`.
   StatusOr<RowMatches> MatchRows(BlockingClient& client, std::vector<RowInterval> rows,
-                                 std::span<const std::string> own_producer_ids) const;
+                                 std::span<const std::string> own_producer_ids,
+                                 uint64_t excluded_tag) const;
 
   // Adds the rows from `first_row_index` on that repeat rows before it. That needs no stored key.
   void MatchOwnRows(uint64_t first_row_index, RowMatches& matches) const;

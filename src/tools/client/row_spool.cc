@@ -137,10 +137,10 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     spool.may_be_truncated_ = reader.table_row().may_be_truncated;
   }
   spool.id_column_finder_.FinishInput();
-  const std::vector<uint64_t> id_keys = spool.ComputeIdKeys(spool.row_count());
-  for (size_t index = 0; index < id_keys.size(); ++index) {
-    spool.row_keys_[index].id_columns = id_keys[index];
-    spool.has_id_columns_ |= id_keys[index] != spool.row_keys_[index].fields;
+  spool.ranked_columns_ = spool.RankColumns(spool.row_count());
+  for (size_t index = 0; index < spool.row_count(); ++index) {
+    spool.row_keys_[index].id_columns =
+        spool.ComputeIdKey(index, spool.ranked_columns_, spool.ranked_columns_.id_column_count);
   }
   const size_t time_count = CountDistinctHashes(std::move(time_hashes));
   const size_t id_count = CountDistinctHashes(std::move(id_hashes));
@@ -158,7 +158,7 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
 bool RowSpool::HasIdValue(uint64_t row_index) const {
   const RowKeys& keys = row_keys_[row_index];
   return (has_distinct_timestamps_ && keys.timestamps != 0) ||
-         (has_id_columns_ ? keys.id_columns : keys.columns) != keys.fields;
+         (ranked_columns_.id_column_count > 0 ? keys.id_columns : keys.columns) != keys.fields;
 }
 
 bool RowSpool::PrefixHasRowIds(uint64_t prefix_row_count) const {
@@ -168,13 +168,14 @@ bool RowSpool::PrefixHasRowIds(uint64_t prefix_row_count) const {
               prefix_row_count);
 }
 
-std::vector<uint64_t> RowSpool::ComputeIdKeys(uint64_t prefix_row_count) const {
-  std::vector<uint64_t> keys = id_column_finder_.ComputeIdHashes(
+RankedColumns RowSpool::RankColumns(uint64_t prefix_row_count) const {
+  return id_column_finder_.RankColumns(
       prefix_row_count, CountDistinctKeys(row_keys().first(prefix_row_count), &RowKeys::columns));
-  for (size_t index = 0; index < keys.size(); ++index) {
-    keys[index] = ComputeRowKey(row_keys_[index].fields, keys[index]);
-  }
-  return keys;
+}
+
+uint64_t RowSpool::ComputeIdKey(uint64_t row_index, const RankedColumns& columns,
+                                size_t column_count) const {
+  return ComputeRowKey(row_keys_[row_index].fields, columns.HashValues(row_index, column_count));
 }
 
 StatusOr<RowSpool::Prefix> RowSpool::ReadPrefix(uint64_t row_count) {

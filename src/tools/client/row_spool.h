@@ -65,9 +65,12 @@ class RowSpool {
   // Like has_row_ids, but later repeats of the first `prefix_row_count` rows do not count against
   // it.
   bool PrefixHasRowIds(uint64_t prefix_row_count) const;
-  // Returns RowKeys::id_columns of each row, for the id columns of the first `prefix_row_count`
-  // rows.
-  std::vector<uint64_t> ComputeIdKeys(uint64_t prefix_row_count) const;
+  // By all rows.
+  const RankedColumns& ranked_columns() const { return ranked_columns_; }
+  RankedColumns RankColumns(uint64_t prefix_row_count) const;
+  // Returns RowKeys::id_columns as if the first `column_count` of `columns` were the id columns.
+  uint64_t ComputeIdKey(uint64_t row_index, const RankedColumns& columns,
+                        size_t column_count) const;
 
   StatusOr<Prefix> ReadPrefix(uint64_t row_count);
   // Sets all but the ids and the other cells. Fastest for consecutive indices.
@@ -91,7 +94,7 @@ class RowSpool {
   std::vector<uint64_t> row_hashes_;
   std::vector<RowKeys> row_keys_;
   IdColumnFinder id_column_finder_;
-  bool has_id_columns_ = false;
+  RankedColumns ranked_columns_;
   // The two criteria of has_row_ids, for the distinct rows.
   bool has_distinct_timestamps_ = false;
   bool has_distinct_other_values_ = false;

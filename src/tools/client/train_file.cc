@@ -92,11 +92,11 @@ class Trainer {
     return SubtractIntervals({{0, spool_.row_count()}}, std::move(applied_rows));
   }
 
-  StatusOr<RowMatches> MatchRowsOfOtherFiles(const KnownParts& known,
-                                             std::vector<RowInterval> rows) {
+  StatusOr<RowMatches> MatchRowsOfOtherFiles(const KnownParts& known, std::vector<RowInterval> rows,
+                                             uint64_t excluded_tag = 0) {
     std::vector<std::string> own_producer_ids = {known.unused_producer_id};
     for (const FilePart& part : known.parts) own_producer_ids.push_back(part.producer_id);
-    return row_keys_.MatchRows(client_, std::move(rows), own_producer_ids);
+    return row_keys_.MatchRows(client_, std::move(rows), own_producer_ids, excluded_tag);
   }
 
   // Compares the rows after `known` with those of all earlier runs.
@@ -121,7 +121,9 @@ class Trainer {
 
   // Concurrent runs exclude each other only if their overlap has an anchor, or its rows have ids.
   Status CheckConcurrentRuns(const std::vector<RowInterval>& sent_rows) {
-    ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(known_, sent_rows));
+    const FilePart& part = known_.parts.back();
+    const uint64_t tag = ComputePartTag(part.producer_id, part.rows.size());
+    ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(known_, sent_rows, tag));
     if (matches.repeated_rows.empty()) {
       if (matches.ambiguous_rows.empty()) return OkStatus();
       ASSIGN_OR_RETURN(const std::string lines, spool_.FormatLines(matches.ambiguous_rows));

@@ -304,6 +304,9 @@ TEST_F(TrainIdentityTest, NestedMetadataDoesNotHideRepeatedIds) {
   ASSERT_TRUE(TrainText(FormatExport(0, "monday")).ok());
   EXPECT_THAT(TrainText(FormatExport(95, "tuesday")).status(),
               api::IsError(kAlreadyExists, "lines 1 to 5 cannot be classified"));
+  EXPECT_THAT(TrainText(FormatExport(95, "tuesday")).status(),
+              api::IsError(kAlreadyExists,
+                           "Delete all those lines from this file, and train any others again"));
   EXPECT_THAT(TrainText("id,customer,y\n7,7,0\n900,900,0\n").status(),
               api::IsError(kAlreadyExists, "line 2 cannot be classified"));
   EXPECT_THAT(TrainText(FormatExport(0, "monday") + FormatExport(97, "tuesday")).status(),
@@ -489,6 +492,59 @@ TEST_F(TrainIdentityTest, AdviceForOtherColumnValuesKeepsTheIdsOfLaterLines) {
   EXPECT_THAT(TrainText(kDatedHeader + FormatDatedRows(2, 49, 2)).status(),
               api::IsError(kAlreadyExists, "train lines 2 to 49 as a separate file."));
   EXPECT_EQ(CountAppliedRows(), 4);
+}
+
+TEST_F(TrainIdentityTest, ConcurrentRunsWithoutIdsReportAnOverlapThatEachSentHalfOfFirst) {
+  // The other run starts after this one has sent 200 of the 400 shared rows.
+  std::string other_text = FormatRows(600, 5000);
+  for (int index = 699; index >= 300; --index) other_text += FormatMoreRows(1, index);
+  bool has_other_run = false;
+  const auto start_other_run = [&](const TrainSummary& summary) {
+    if (summary.applied_row_count < 500 || std::exchange(has_other_run, true)) return;
+    EXPECT_TRUE(TrainText(other_text, {.producer_id = "other"}).ok());
+  };
+  EXPECT_THAT(
+      TrainText(FormatRows(1000), {.max_rows_in_flight = 100, .on_progress = start_other_run})
+          .status(),
+      api::IsError(kAlreadyExists, "sent lines 302 to 701, so the model has those twice"));
+}
+
+TEST_F(TrainIdentityTest, ManyNewIdsWithRecurringFieldsAreNotCalledRepeats) {
+  ASSERT_TRUE(TrainText(kDatedHeader + FormatDatedRows(0, 100, 1)).ok());
+  std::string text = kDatedHeader + FormatDatedRows(80, 20, 2);
+  for (int index = 0; index < 80; ++index)
+    text += fmt::format("new-{},c{},2,0\n", index, 79 - index);
+  EXPECT_THAT(TrainText(text).status(),
+              api::IsError(kAlreadyExists, "those of lines 22 to 101 that"));
+}
+
+TEST_F(TrainIdentityTest, SortedFilesThatEachNumberTheirRowsAreApplied) {
+  Random random(1);
+  std::string text;
+  for (int day = 0; day < 3; ++day) {
+    if (day < 2) text = kDatedHeader;  // The last day is appended.
+    for (int index = 0; index < 1000; ++index) {
+      text += fmt::format("{},c{}-{},{},0\n", index + 1, index / 50, random.DrawBelow(20), day);
+    }
+    ASSERT_EQ(TrainText(text).status(), OkStatus());
+  }
+}
+
+TEST_F(TrainIdentityTest, ColumnThatIsUniqueOnlyInASmallFileDoesNotHideRepeatedIds) {
+  const auto format_export = [](int first_id, int row_count, int day, int step) {
+    std::string text = "id,email,customer,day,y\n";
+    for (int index = 0; index < row_count; ++index) {
+      const int id = first_id + step * index;
+      text += fmt::format("t{0},e{1},c{0},{2},0\n", id, id % 300, day);
+    }
+    return text;
+  };
+  ASSERT_TRUE(TrainText(format_export(0, 400, 1, 1)).ok());
+  EXPECT_THAT(TrainText(format_export(489, 100, 2, -1)).status(),
+              api::IsError(kAlreadyExists, "lines 92 to 101 cannot be classified"));
+  ASSERT_TRUE(TrainText(format_export(400, 90, 2, 1)).ok());
+  EXPECT_THAT(TrainText(format_export(879, 400, 3, -1)).status(),
+              api::IsError(kAlreadyExists, "lines 392 to 401 cannot be classified"));
 }
 
 TEST_F(TrainIdentityTest, RemainderRefusesAppendedRepeatsOfItsOwnRows) {
