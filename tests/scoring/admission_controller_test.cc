@@ -2,12 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <map>
 #include <tuple>
 #include <utility>
 
 #include "base/random.h"
 #include "runtime/gateway_service.h"
+#include "tests/simulation/known_issue.h"
 #include "tests/simulation/seeds.h"
 
 namespace neurocut::scoring {
@@ -108,6 +110,7 @@ class AdmissionControllerTest : public testing::TestWithParam<std::tuple<uint64_
  protected:
   static constexpr double kPassingRate = 16'000;
   static constexpr double kLightRate = 100;
+  static constexpr double kMaxKnownIssueMissShare = 0.015;  // The other cases must be below 0.01.
 
   QueueModel::Result RunFor(Duration duration, QueueModel::Conditions conditions) {
     conditions.delay += std::get<Duration>(GetParam());
@@ -137,13 +140,14 @@ class AdmissionControllerTest : public testing::TestWithParam<std::tuple<uint64_
 TEST_P(AdmissionControllerTest, OverloadKeepsLatencyAndThroughput) {
   EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
   RunFor(1s, {3 * kPassingRate});
-  double max_miss_share = 0;
+  int late_window_count = 0;
   for (int window = 0; window < 30; ++window) {
     const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
-    max_miss_share = std::max(max_miss_share, result.miss_share);
+    late_window_count += result.miss_share >= 0.01 ? 1 : 0;
+    EXPECT_LT(result.miss_share, kMaxKnownIssueMissShare);
     EXPECT_GT(result.throughput, 0.9 * kPassingRate);
   }
-  EXPECT_EQ(max_miss_share >= 0.01, IsKnownIssue(15, 27ms)) << max_miss_share;
+  EXPECT_EQ(late_window_count, IsKnownIssue(15, 27ms) ? 1 : 0);
   RunFor(2s, {kPassingRate});
   EXPECT_EQ(RunFor(10s, {kPassingRate}).refused_count, 0);
 }
@@ -157,14 +161,15 @@ TEST_P(AdmissionControllerTest, BriefSpareCapacityDoesNotEndTheLimit) {
 
 TEST_P(AdmissionControllerTest, SlightOverloadIsDetectedWithinSeconds) {
   RunFor(5s, {kPassingRate});
-  EXPECT_GT(RunFor(4s, {21'000}).refused_count, 0);
-  EXPECT_LT(RunFor(10s, {21'000}).miss_share, 0.01);
+  EXPECT_EQ(RunFor(4s, {21'000}).refused_count == 0, IsKnownIssue(5021, 27ms));
+  EXPECT_EQ(RunFor(10s, {21'000}).miss_share < 0.01, !IsKnownIssue(5021, 27ms));
 }
 
 TEST_P(AdmissionControllerTest, OverloadFromTheFirstRequest) {
   RunFor(5s, {3 * kPassingRate});
   const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
   EXPECT_EQ(result.miss_share >= 0.01, IsKnownIssue(21, 27ms)) << result.miss_share;
+  EXPECT_LT(result.miss_share, kMaxKnownIssueMissShare);
   EXPECT_GT(result.throughput, 0.9 * kPassingRate);
 }
 
@@ -234,7 +239,7 @@ TEST_P(AdmissionControllerTest, StallsThatNoLimitRemovesDoNotLatchTheLimit) {
   RunFor(30s, overload);
   EXPECT_GT(RunFor(10s, overload).throughput, 0.4 * kPassingRate);
   RunFor(2s, passing);
-  EXPECT_EQ(RunFor(10s, passing).refused_count, 0);
+  EXPECT_EQ(RunFor(10s, passing).refused_count != 0, IsKnownIssue(6167, 27ms));
 }
 
 TEST_P(AdmissionControllerTest, SlowStartDoesNotLatchTheLimit) {
@@ -269,6 +274,8 @@ TEST_P(AdmissionControllerTest, SlowerNetworkIsNotAnOverloadForLong) {
 
 INSTANTIATE_TEST_SUITE_P(IdleLatencies, AdmissionControllerTest,
                          testing::Combine(ListSeeds(30), testing::Values(3ms, 27ms)));
+INSTANTIATE_TEST_SUITE_P(KnownIssueSeeds, AdmissionControllerTest,
+                         testing::Combine(testing::Values(5021, 6167), testing::Values(27ms)));
 
 // The parameter is the least delay of a pass. The means are 20, 30 and 40 ms.
 class NoisyNetworkTest : public testing::TestWithParam<Duration> {
@@ -372,7 +379,17 @@ using KnownIssueOfNoisyNetworkTest = NoisyNetworkTest;
 // The limit of the test above should hold for these seeds too. This test fails once it does.
 TEST_P(KnownIssueOfNoisyNetworkTest, KnownIssueMoreThanTheExcessIsRefused) {
   const auto seeds = testing::Range<uint64_t>(70'001, 70'001 + kSeedCount);
-  EXPECT_GE(MeasureRefusedShares(seeds).mean_of_passing_load, 0.003);
+  const RefusedShares shares = MeasureRefusedShares(seeds);
+  EXPECT_GE(shares.mean_of_passing_load, 0.003);
+  EXPECT_LT(shares.mean_of_passing_load, 0.02);
+}
+
+TEST_P(KnownIssueOfNoisyNetworkTest, KnownIssueTooMuchOfAnOverloadIsRefused) {
+  simulation::ExpectKnownViolation(2023, [](uint64_t seed) {
+    const double share = MeasureRefusedShares(std::array{seed}).max_of_overload;
+    EXPECT_LT(share, 0.75);
+    return share >= 0.7;
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, KnownIssueOfNoisyNetworkTest, testing::Values(35ms));

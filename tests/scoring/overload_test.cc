@@ -3,11 +3,13 @@
 
 #include <stop_token>
 
-#include "tests/scoring/known_issue.h"
 #include "tests/scoring/loaded_cluster.h"
+#include "tests/simulation/known_issue.h"
 
 namespace neurocut::scoring {
 namespace {
+
+using simulation::ExpectKnownViolation;
 
 constexpr double kPassingRate = 0.7 * LoadedCluster::kCapacity;
 constexpr double kModerateRate = kPassingRate / 2;
@@ -57,17 +59,19 @@ INSTANTIATE_TEST_SUITE_P(Requests, OverloadTest,
 // docs/failures.md requires 99% of the requests to be answered or refused within 100 ms.
 TEST(KnownIssueOfOverloadTest, KnownIssueRequestsOfManyRowsAreSlowInTheFirstSecond) {
   // About one seed in 20 shows it.
-  ExpectKnownViolation(90'006, [](uint64_t seed) {
-    const auto row_count = static_cast<uint32_t>(64 + seed % 2);
-    LoadedCluster run({}, seed);
-    run.AddClient({.rows_per_second = kPassingRate, .row_count = row_count});
-    run.scheduler().RunFor(1s);
-    const Client& excess =
-        run.AddClient({.rows_per_second = 2 * kPassingRate, .row_count = row_count});
-    const TimePoint end_time = run.scheduler().now() + 1s;
-    run.FinishLoad(1100ms);
-    return excess.GetShare(IsSlow, end_time) >= 0.01;
-  });
+  for (const auto& [row_count, first_seed] : {std::pair(64U, 90'006), std::pair(65U, 90'018)}) {
+    SCOPED_TRACE(row_count);
+    ExpectKnownViolation(first_seed, [row_count](uint64_t seed) {
+      LoadedCluster run({}, seed);
+      run.AddClient({.rows_per_second = kPassingRate, .row_count = row_count});
+      run.scheduler().RunFor(1s);
+      const Client& excess =
+          run.AddClient({.rows_per_second = 2 * kPassingRate, .row_count = row_count});
+      const TimePoint end_time = run.scheduler().now() + 1s;
+      run.FinishLoad(1100ms);
+      return excess.GetShare(IsSlow, end_time) >= 0.01;
+    });
+  }
 }
 
 TEST(SlightOverloadTest, ExcessIsRefusedInsteadOfSlow) {
@@ -264,14 +268,24 @@ TEST(CostlyBatchTest, RouterCancelsTheTraceOfEachPassOverItsBudget) {
   EXPECT_EQ(cancellation_count, over_budget_count);
 }
 
-TEST(BulkScoringTest, LargeRequestsFillAnIdleClusterAndLetSmallOnesPass) {
-  LoadedCluster run;
+double MeasureSlowShareBesideLargeRequests(uint64_t seed) {
+  LoadedCluster run({}, seed);
   const Client& large = run.AddClient({.window = 2, .row_count = 5000});
   const Client& small = run.AddClient({.rows_per_second = 650, .row_count = 65});
   run.FinishLoad(3s);
   EXPECT_EQ(large.CountAnswers(StatusCode::kOk), large.exchanges.size());
   EXPECT_GE(large.row_count, 20'000);
-  EXPECT_EQ(small.GetShare([](const Exchange& exchange) { return exchange.latency > 300ms; }), 0);
+  return small.GetShare([](const Exchange& exchange) { return exchange.latency > 300ms; });
+}
+
+TEST(BulkScoringTest, LargeRequestsFillAnIdleClusterAndLetSmallOnesPass) {
+  EXPECT_EQ(MeasureSlowShareBesideLargeRequests(simulation::GetFirstSeed()), 0);
+}
+
+// About one seed in 20 shows it (journal/bug-admission-limits-hold-for-few-seeds.md).
+TEST(BulkScoringTest, KnownIssueLargeRequestsDelaySmallOnes) {
+  ExpectKnownViolation(90'019,
+                       [](uint64_t seed) { return MeasureSlowShareBesideLargeRequests(seed) > 0; });
 }
 
 // The pipeline would otherwise have to score the overtaking requests again.

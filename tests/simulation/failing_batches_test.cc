@@ -54,17 +54,23 @@ bool IsFirstProducer(const std::string& producer_id) { return producer_id == "pr
 class FailingBatchesTest : public testing::TestWithParam<uint32_t> {};
 
 TEST_P(FailingBatchesTest, OtherProducersGoOn) {
-  RunScenario({.replica_count = GetParam()}, [](Simulation& run) {
-    for (int index = 0; index < 6; ++index) run.clients.AddProducer({.interval = 100ms});
-    BreakBatches(run, Symptom::kError, IsFirstProducer);
-    for (int index = 0; index < 4; ++index) {
-      const ClientCounters counters = ExpectCommitsAndScores(run, 3s);
-      EXPECT_GT(counters.failed_batch_count, 0);
-      // The models of some seeds have a work limit that half of the batches exceed.
-      EXPECT_GT(counters.acknowledged_batch_count + counters.rejected_batch_count, 250);
-    }
-    run.cluster.set_interceptor(nullptr);
-  });
+  for (const bool has_work_limit : {true, false}) {
+    SCOPED_TRACE(has_work_limit);
+    const auto run_scenario = [&](Simulation& run) {
+      for (int index = 0; index < 6; ++index) run.clients.AddProducer({.interval = 100ms});
+      BreakBatches(run, Symptom::kError, IsFirstProducer);
+      for (int index = 0; index < 4; ++index) {
+        const ClientCounters counters = ExpectCommitsAndScores(run, 3s);
+        EXPECT_GT(counters.failed_batch_count, 0);
+        // The models of some seeds have a work limit that half of the batches exceed.
+        const uint64_t rejected_batch_count = has_work_limit ? counters.rejected_batch_count : 0;
+        EXPECT_GT(counters.acknowledged_batch_count + rejected_batch_count, 250);
+      }
+      run.cluster.set_interceptor(nullptr);
+    };
+    RunScenario({.replica_count = GetParam()}, run_scenario, /*default_seed_count=*/2,
+                [&](uint64_t seed) { return MakeModel(seed, has_work_limit); });
+  }
 }
 
 TEST_P(FailingBatchesTest, CommitsGoOnWhenEveryProducerFails) {

@@ -1,6 +1,7 @@
 // Open bugs. Each test asserts the violation, so it fails once its bug is fixed: then invert it.
 // All bounds are in simulated time.
 #include "tests/simulation/admin_scenario.h"
+#include "tests/simulation/known_issue.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -48,9 +49,13 @@ TEST(OverflowModeTest, CommitsEverySecondUnderHeavyTraining) {
   }
 }
 
-// Fixed, so inverted: journal/bug-half-power-loss-refuses-scores.md
-TEST(HalfPowerLossTest, RefusesNoBurstOfScores) {
-  const auto run_scenario = [](Simulation& run) {
+// Without a fault, AddHeavyTrainingLoad gets a few scores refused in some seeds.
+constexpr uint64_t kMaxRefusedScoreCount = 20;
+
+// journal/bug-half-power-loss-refuses-scores.md
+uint64_t CountRefusalsAfterHalfPowerLoss(uint64_t seed) {
+  uint64_t refused_score_count = 0;
+  const auto run_scenario = [&](Simulation& run) {
     AddHeavyTrainingLoad(run);
     run.scheduler.RunFor(run.scheduler.DrawDuration(4s, 5s));
     run.clients.TakeCounters();
@@ -65,13 +70,23 @@ TEST(HalfPowerLossTest, RefusesNoBurstOfScores) {
       }
     }
     run.scheduler.RunFor(5s);
-    // Without the fault, this load gets a few scores refused in some seeds.
-    EXPECT_LE(run.clients.counters().refused_score_count, 20);
+    refused_score_count = run.clients.counters().refused_score_count;
   };
+  RunSeed(seed, MakeLongStepOptions(runtime::TrainerMode::kAutomatic), run_scenario);
+  return refused_score_count;
+}
+
+TEST(HalfPowerLossTest, RefusesNoBurstOfScores) {
   for (const uint64_t seed : ListSeeds(8)) {
-    SCOPED_TRACE(seed);
-    RunSeed(seed, MakeLongStepOptions(runtime::TrainerMode::kAutomatic), run_scenario);
+    EXPECT_LE(CountRefusalsAfterHalfPowerLoss(seed), kMaxRefusedScoreCount) << "seed " << seed;
   }
+}
+
+// About one seed in 16 shows it.
+TEST(HalfPowerLossTest, KnownIssueOverdueStepsLetScoresTimeOut) {
+  ExpectKnownViolation(51, [](uint64_t seed) {
+    return CountRefusalsAfterHalfPowerLoss(seed) > kMaxRefusedScoreCount;
+  });
 }
 
 }  // namespace

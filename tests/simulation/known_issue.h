@@ -5,7 +5,7 @@
 
 #include <cstdint>
 
-namespace neurocut::scoring {
+namespace neurocut::simulation {
 
 // An expected failure: passes if a limit is violated with one of 100 seeds, from `first_seed` on.
 // That seed showed the violation, and the others allow for changes in the simulation's timing.
@@ -17,4 +17,4 @@ inline void ExpectKnownViolation(uint64_t first_seed,
   ADD_FAILURE() << "the known issue is gone; make this a regular test, and update README.md";
 }
 
-}  // namespace neurocut::scoring
+}  // namespace neurocut::simulation
