@@ -39,6 +39,6 @@ The full stand-in and a cluster's capacity were not measured.
 
 **A gap.** A model testing this fix flipped an exponent bit of a square sum on a shard's owner. The value absorbed its update, so the cell was in no delta, nothing verified it, and a wrong step committed on all replicas.
 An owner now verifies the lines of every gradient and of its target. So do a rollback, and a contributor that splits its gradients by target. The three cases of `UpdateMemoryErrorsTest` fail without that.
-Snapshots, checkpoints and exports still read unverified cells, because their readers recompute the digest.
+Exports still read unverified cells, because their readers recompute the digest. For checkpoints that was [too late](bug-corrupt-snapshot-copy-becomes-fallback.md).
 
 **Still open.** About one in 65,536 errors of several bits keeps the checksum, and only the scrub finds it. The buffers of passes and steps, and the memory of gateways and controllers, are unchecked.

@@ -90,6 +90,12 @@ void ChangeSet::PrefetchOldValues(std::span<const ParameterIndex> indices) const
   }
 }
 
+bool ParameterReader::VerifyOldValues(ParameterIndex begin, ParameterIndex end) const {
+  return std::ranges::all_of(later_steps_, [=](const auto& step) {
+    return step->VerifyOldValues(step->FindOldValues(begin, end), begin, end);
+  });
+}
+
 bool ParameterReader::RestoreLine(LineIndex index, CellLine& line) const {
   const ParameterIndex begin = index * kCellsPerLine;
   const ParameterIndex end = std::min(size_t{begin} + kCellsPerLine, store_.cell_count());

@@ -110,6 +110,9 @@ class ParameterReader {
     }
   }
 
+  // Whether the old values in the non-empty range [begin, end) match their checksums.
+  [[nodiscard]] bool VerifyOldValues(ParameterIndex begin, ParameterIndex end) const;
+
   // `line` is a copy of the line `index` as it was after the later steps. Writes the values of this
   // version into it. Returns false if an old value is corrupt.
   [[nodiscard]] bool RestoreLine(LineIndex index, CellLine& line) const;

@@ -104,7 +104,7 @@ class Partition {
   // Reads the next chunk, in about 0.3 ms and at most about 256 KiB, of the values at
   // the readable `version`. The first cursor is 0. The partition may change between calls, except
   // by CutIncrement during a kSinceLastCut snapshot. A snapshot may hold more parameters than
-  // `scope` asks for.
+  // `scope` asks for. The chunk is invalid if is_corrupt() afterward.
   SnapshotChunk ReadSnapshotChunk(Version version, SnapshotScope scope, uint64_t cursor) const;
   // Overwrites parameters; no version is readable until FinishRestore. Fails, changing nothing,
   // on a malformed chunk.

@@ -59,11 +59,19 @@ class DirtyRun {
   // Returns the estimated work.
   uint64_t ReadValues(const ParameterReader& reader) {
     if (cells_.size() == 0) return 0;
-    const Cell* const stored_cells = reader.store().cells.data();
-    for (const Change& cell : cells_) PrefetchLine(stored_cells + cell.index);
+    const CellStore& store = reader.store();
+    const ParameterIndex begin = cells().front().index;
+    const ParameterIndex end = cells().back().index + 1;
+    LineVerifier verifier;
+    for (const Change& cell : cells_) store.cells.AddLineTo(verifier, cell.index);
+    if (!store.RecordCheck(verifier.VerifyLines() && reader.VerifyOldValues(begin, end))) {
+      cells_.resize(0);
+      return 0;
+    }
+    const Cell* const stored_cells = store.cells.data();
     for (Change& cell : cells_) cell.value = stored_cells[cell.index].value;
     uint64_t old_value_count = 0;
-    reader.VisitOldValues(cells().front().index, cells().back().index + 1, [&](Change change) {
+    reader.VisitOldValues(begin, end, [&](Change change) {
       const auto [bits, position] = words_[change.index / DirtyCells::kCellsPerWord - first_word_];
       const uint64_t bit = uint64_t{1} << change.index % DirtyCells::kCellsPerWord;
       // An old value of a cell that is not dirty goes to the unused element after the last.

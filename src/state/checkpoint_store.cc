@@ -51,6 +51,12 @@ bool CheckpointStore::Holds(PartitionId partition, const wire::StateId& state) c
   return !FindChain(partition, state).empty();
 }
 
+std::optional<uint64_t> CheckpointStore::FindStreamId(PartitionId partition,
+                                                      const wire::StateId& state) const {
+  const std::vector<const File*> chain = FindChain(partition, state);
+  return chain.empty() ? std::nullopt : chain.back()->stream_id;
+}
+
 Version CheckpointStore::GetNewestVersion(PartitionId partition) const {
   Version version;
   for (const auto& [key, file] : files_) {
@@ -121,7 +127,7 @@ void CheckpointStore::FinishWrite(NodeId writer, uint64_t stream_id, bool is_las
     DiscardStream(stream_id);
   } else if (is_last) {
     const wire::CheckpointHeader& header = stream->second.file->header();
-    files_[GetKey(header)] = {header, stream->second.file->byte_count()};
+    files_[GetKey(header)] = {header, stream->second.file->byte_count(), stream_id};
     has_disk_error_ = false;
     streams_.erase(stream);
     report_change_();

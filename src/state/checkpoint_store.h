@@ -27,6 +27,9 @@ class CheckpointStore {
   bool has_disk_error() const { return has_disk_error_; }
   // Whether the checkpoint and all its ancestors are on the disk.
   bool Holds(PartitionId partition, const wire::StateId& state) const;
+  // The stream that wrote the checkpoint's newest file. Absent unless the checkpoint is held and
+  // this process has stored that file.
+  std::optional<uint64_t> FindStreamId(PartitionId partition, const wire::StateId& state) const;
   // The version of the newest file of `partition`, or 0.
   Version GetNewestVersion(PartitionId partition) const;
   void ListCheckpoints(google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const;
@@ -51,6 +54,7 @@ class CheckpointStore {
   struct File {
     wire::CheckpointHeader header;
     uint64_t byte_count = 0;
+    std::optional<uint64_t> stream_id;
   };
   struct Stream {
     std::shared_ptr<storage::CheckpointFileWriter>

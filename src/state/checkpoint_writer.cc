@@ -33,11 +33,6 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
   const wire::StateId& target = desired_state.checkpoint_target();
   const NodeId self = environment_.self();
   if (stream_ && stream_->request.state->id.version() >= target.version()) return;
-  // Only a write can show that a disk works again, and an idle cluster names no new state.
-  if (store_.Holds(environment_.topology().GetPartition(self), target) &&
-      !desired_state.remote_replica_lacks_checkpoint() && !store_.has_disk_error()) {
-    return;
-  }
   if (chain_ && (target.version() < chain_->state.version() ||
                  (target == chain_->state &&
                   environment_.GetTime() <
@@ -51,7 +46,14 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
                                           desired_state.remote_checkpoint_replicas().end());
   checkpoint_replicas.push_back(self);
   std::ranges::sort(checkpoint_replicas);
-  request_ = {std::move(state), std::move(checkpoint_replicas)};
+  Request request{std::move(state), std::move(checkpoint_replicas)};
+  // Only a write can show that a disk works again, and an idle cluster names no new state.
+  if (HasOwnCheckpoint(request) && !desired_state.remote_replica_lacks_checkpoint() &&
+      !store_.has_disk_error()) {
+    own_checkpoint_version_ = request.state->version();
+    return;
+  }
+  request_ = std::move(request);
 }
 
 void CheckpointWriter::HandleAck(NodeId checkpoint_replica, const wire::CheckpointAck& ack) {
@@ -77,6 +79,7 @@ void CheckpointWriter::Reset() {
   stream_.reset();
   chain_.reset();
   sent_versions_.clear();
+  own_checkpoint_version_ = Version();
 }
 
 TimePoint CheckpointWriter::Advance() {
@@ -97,10 +100,22 @@ TimePoint CheckpointWriter::Advance() {
   return stream_->send_time + kChunkInterval;
 }
 
+bool CheckpointWriter::IsChainStoredOn(const std::vector<NodeId>& checkpoint_replicas) const {
+  const PartitionId partition = environment_.topology().GetPartition(environment_.self());
+  return chain_ && store_.FindStreamId(partition, chain_->state) == chain_->stream_id &&
+         std::ranges::includes(chain_->checkpoint_replicas, checkpoint_replicas);
+}
+
+bool CheckpointWriter::HasOwnCheckpoint(const Request& request) const {
+  const wire::StateId& state = request.state->id;
+  if (chain_ && chain_->state == state) return IsChainStoredOn(request.checkpoint_replicas);
+  return request.state->is_from_local_checkpoint &&
+         store_.Holds(environment_.topology().GetPartition(environment_.self()), state);
+}
+
 bool CheckpointWriter::CanExtendChain(const Request& request) const {
-  return chain_ && chain_->state.version() < request.state->id.version() &&
-         store_.Holds(environment_.topology().GetPartition(environment_.self()), chain_->state) &&
-         std::ranges::includes(chain_->checkpoint_replicas, request.checkpoint_replicas) &&
+  return IsChainStoredOn(request.checkpoint_replicas) &&
+         chain_->state.version() < request.state->id.version() &&
          chain_->increment_count < chain_->max_increment_count &&
          chain_->increment_byte_count <= chain_->max_increment_byte_count;
 }
@@ -127,6 +142,7 @@ void CheckpointWriter::SendChunk() {
       state.version(),
       stream_->parent ? engine::SnapshotScope::kSinceLastCut : engine::SnapshotScope::kSinceLoad,
       stream_->cursor);
+  if (replica_.partition().is_corrupt()) return;  // The scrubber discards the replica.
   stream_->cursor = chunk.next_cursor;
   stream_->byte_count += chunk.bytes.size();
   stream_->has_sent_last_chunk = chunk.is_last;
@@ -161,6 +177,9 @@ void CheckpointWriter::EndStream() {
                           [this](NodeId server) { return server != environment_.self(); })) {
     sent_versions_.insert(stream_->request.state->version());
   }
+  if (!stream_->request.checkpoint_replicas.empty()) {
+    own_checkpoint_version_ = stream_->request.state->version();
+  }
   if (stream_->parent) {
     ++chain_->increment_count;
     chain_->increment_byte_count += stream_->byte_count;
@@ -172,6 +191,7 @@ void CheckpointWriter::EndStream() {
                   kMaxIncrementsToFullRatio * stream_->byte_count * percent / 100};
   }
   chain_->state = stream_->request.state->id;
+  chain_->stream_id = stream_->id;
   chain_->checkpoint_replicas = std::move(stream_->request.checkpoint_replicas);
   chain_->end_time = environment_.GetTime();
   stream_.reset();

@@ -12,7 +12,8 @@
 namespace neurocut::state {
 
 // Streams the state that the coordinator names to this server's store and to any remote replicas,
-// in paced chunks, while newer states go on being committed.
+// in paced chunks, while newer states go on being committed. It replaces a file of that state that
+// other memory has written, since no scrub of the present memory can show that file to be intact.
 class CheckpointWriter {
  public:
   // The arguments must outlive this object.
@@ -25,6 +26,8 @@ class CheckpointWriter {
   std::optional<Version> GetHeldVersion() const;
   // The retained checkpoints that the present replica has stored on a remote replica.
   const std::set<Version>& sent_versions() const { return sent_versions_; }
+  // The newest checkpoint that the present replica has written or was loaded from, or 0.
+  Version own_checkpoint_version() const { return own_checkpoint_version_; }
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
   void HandleAck(NodeId checkpoint_replica, const wire::CheckpointAck& ack);
@@ -55,6 +58,7 @@ class CheckpointWriter {
   // The last stream that ended. Its state is the partition's last cut.
   struct Chain {
     wire::StateId state;
+    uint64_t stream_id = 0;
     std::vector<NodeId> checkpoint_replicas;
     uint32_t increment_count = 0;
     uint32_t max_increment_count = 0;
@@ -63,6 +67,11 @@ class CheckpointWriter {
     TimePoint end_time;
   };
 
+  // Whether the last stream has reached all of `checkpoint_replicas`, and the local store still
+  // holds its file.
+  bool IsChainStoredOn(const std::vector<NodeId>& checkpoint_replicas) const;
+  // Whether the present replica has written the requested copies, or was loaded from the local one.
+  bool HasOwnCheckpoint(const Request& request) const;
   bool CanExtendChain(const Request& request) const;
   void StartStream();
   void SendChunk();
@@ -76,6 +85,7 @@ class CheckpointWriter {
   std::optional<Stream> stream_;
   std::optional<Chain> chain_;
   std::set<Version> sent_versions_;
+  Version own_checkpoint_version_;
 };
 
 }  // namespace neurocut::state

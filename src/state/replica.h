@@ -23,6 +23,7 @@ struct ReplicaState {
   // Their sum is `digest`. Stage and Append derive them from `range_changes`.
   std::vector<model::Digest> range_digests;
   std::optional<wire::AttemptId> rollback_id;  // If this server prepared it for a RollbackTarget.
+  bool is_from_local_checkpoint = false;       // Loading it has verified that checkpoint's digest.
 
   Version version() const { return Version(id.version()); }
 };

@@ -91,8 +91,9 @@ TimePoint Scrubber::Advance() {
   InitializeProgress();
   const TimePoint now = environment_.GetTime();
   if (replica_.partition().is_corrupt()) {
-    HandleCorruption(MakeError(StatusCode::kDataLoss,
-                               "a pass or a step read memory that does not match its checksum"));
+    HandleCorruption(
+        MakeError(StatusCode::kDataLoss,
+                  "a pass, a step or a snapshot read memory that does not match its checksum"));
     return kDistantFuture;
   }
   if (!requested_check_ && now < progress_->next_slice_time) return progress_->next_slice_time;
@@ -129,10 +130,7 @@ Status Scrubber::ComputePacedSlice() {
   Progress& progress = *progress_;
   progress.next_slice_time = now + kSliceInterval;
   if (!progress.index_check && !progress.range_check) {
-    const std::set<Version>& sent_versions = writer_.sent_versions();
-    progress.pending_checkpoint_version =
-        std::max(checkpoints_.GetNewestVersion(partition_),
-                 sent_versions.empty() ? Version() : *sent_versions.rbegin());
+    progress.pending_checkpoint_version = writer_.own_checkpoint_version();
     progress.pending_state_version = replica_.newest()->version();
     if (!may_train_) ++idle_check_count_;
     if (progress.part_index == 0) {

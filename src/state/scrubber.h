@@ -20,7 +20,7 @@ class Scrubber {
            const CheckpointWriter& writer, std::function<void()> discard_replica);
 
   uint64_t corruption_count() const { return corruption_count_; }
-  // All memory has been checked since this server's checkpoints up to this version were written.
+  // All memory has been checked since it wrote, or was loaded from, the checkpoint of this version.
   Version GetScrubbedCheckpointVersion() const;
 
   // No step up to this state has read corrupt memory of this server, unless suspicion_id() is set.
@@ -50,7 +50,7 @@ class Scrubber {
   struct Progress {
     // Checkpoints up to this version predate the replica's present memory.
     Version inherited_checkpoint_version;
-    // By part, the newest checkpoint when its last successful check began.
+    // By part, the writer's own_checkpoint_version() when its last successful check began.
     std::vector<Version> checkpoint_versions;
     std::vector<Version> state_versions;  // The same for the replica's newest state.
     size_t part_index = 0;

@@ -56,6 +56,7 @@ void StateSource::HandleSnapshotRequest(NodeId reader, const wire::SnapshotReque
     const engine::Partition& partition = replica_.partition();
     engine::SnapshotChunk chunk = partition.ReadSnapshotChunk(
         state->version(), engine::SnapshotScope::kSinceLoad, request.cursor());
+    if (partition.is_corrupt()) return environment_.Send(reader, message);
     *reply.mutable_state() = state->id;
     reply.set_digest(state->digest);
     reply.set_chunk(std::move(chunk.bytes));

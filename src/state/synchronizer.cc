@@ -309,7 +309,10 @@ void Synchronizer::VerifySnapshot(ReplicaState state) {
                                      environment_.topology().GetName(transfer.source)));
         has_rejected_copy_ = false;
         replica_.Open(std::move(restored.partition),
-                      {state.id, state.digest, {}, std::move(restored.range_digests)});
+                      {.id = state.id,
+                       .digest = state.digest,
+                       .range_digests = std::move(restored.range_digests),
+                       .is_from_local_checkpoint = transfer.source == environment_.self()});
         exports_.ResumeLeases();
         if (desired_state_ && desired_state_->is_restoring()) desired_state_.reset();
         report_progress_();

@@ -229,6 +229,26 @@ TEST_F(UpdateMemoryErrorsTest, RollbackDetectsTheErrorOrGivesTheIntactDelta) {
   });
 }
 
+TEST(MemoryErrorsTest, SnapshotDetectsTheErrorOrGivesTheIntactChunk) {
+  const auto network = MakeRandomNetwork(1, {.min_layer_count = 3, .max_layer_size = 14});
+  EngineCluster cluster(*network, {});
+  Random random(1);
+  const model::LabelledRows rows = MakeRandomRows(network->settings(), 6, random);
+  cluster.ApplyStep({&rows, 1});
+  const Version version = cluster.version();
+  const Partition& partition = cluster.GetPartition(0, 0);
+  const auto read_chunk = [&] {
+    return partition.ReadSnapshotChunk(version, SnapshotScope::kSinceLoad, 0).bytes;
+  };
+  ExpectDetectionOrIntactResult(partition.store(), read_chunk);
+  const std::string expected = read_chunk();
+  cluster.ApplyStep({&rows, 1});
+  FlipBitInEachByte(ViewBytes(partition.GetOverwrittenValues(version)), [&] {
+    const bool is_intact = read_chunk() == expected;
+    EXPECT_TRUE(std::exchange(partition.store().has_failed_check, false) || is_intact);
+  });
+}
+
 TEST(MemoryErrorsTest, StepDetectsACorruptCellAndLeavesItDetectable) {
   const auto network = MakeRandomNetwork(1, {.min_layer_count = 3});
   EngineCluster cluster(*network, {});

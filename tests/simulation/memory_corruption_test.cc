@@ -552,6 +552,90 @@ TEST_P(WithdrawnSnapshotTest, IsRestoredAfterARestartOnlyIfItIsIntact) {
 
 INSTANTIATE_TEST_SUITE_P(Files, WithdrawnSnapshotTest, testing::Bool());
 
+// Afterward every server has scanned since its last training pass, and no checkpoint has the state.
+void TrainAndWaitForScan(UncheckedRun& run) {
+  run.scheduler.RunFor(3s);
+  run.TrainBatches(10);
+  run.scheduler.RunFor(2500ms);
+  ASSERT_NE(run.cluster.decision().record().checkpoint().state(),
+            run.cluster.decision().record().state());
+}
+
+TEST(MemoryCorruptionTest, FlippedBitEntersNoSnapshot) {
+  UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
+  TrainAndWaitForScan(run);
+  const model::Digest expected_digest = run.reference.GetDigest();
+  FlipValueBits(GetStore(run.cluster, NodeId(0)));
+  const uint64_t version = CreateSnapshot(run);
+  EXPECT_EQ(run.log.CountLines("does not match its checksum"), 1);
+  run.TrainBatches(10);
+  EXPECT_EQ(RollBack(run, version), OkStatus());
+  EXPECT_EQ(run.cluster.decision().record().digest(), expected_digest);
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+// Server 0 writes it after an error that the line checksums miss. Returns the snapshot's version.
+uint64_t CreateCorruptSnapshot(UncheckedRun& run) {
+  TrainAndWaitForScan(run);
+  run.TrainBatches(1);  // A recovery then starts at the fallback, and never loads the snapshot.
+  CorruptNeurons(GetStore(run.cluster, NodeId(0)), engine::kSquareSumField, 1);
+  const uint64_t version = CreateSnapshot(run);
+  EXPECT_EQ(run.log.CountLines(kDetectionMessage), 0);
+  return version;
+}
+
+void ExpectRecoveryWithoutDisk(UncheckedRun& run, NodeId server) {
+  run.scheduler.RunFor(45s);
+  EXPECT_EQ(run.cluster.decision().record().previous_checkpoint().state(),
+            run.cluster.decision().record().state());
+  run.KillAllNodes();
+  run.cluster.GetMachine(server).disk.RestoreImage({});
+  run.TrainBatches(1);
+  EXPECT_TRUE(run.HasReferenceDigest());
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+TEST(MemoryCorruptionTest, RestartedServerReplacesItsCorruptCheckpoint) {
+  UncheckedRun run(1, MakeSmallModel(1),
+                   {.partition_count = 1, .replica_count = 2, .checkpoint_interval = 10s});
+  CreateCorruptSnapshot(run);
+  run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
+  ExpectRecoveryWithoutDisk(run, NodeId(1));
+}
+
+// The parameter is the server that loses its disk.
+class CopiedSnapshotTest : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(CopiedSnapshotTest, BecomesTheFallbackOnlyAfterItIsRewritten) {
+  UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
+  CreateCorruptSnapshot(run);
+  run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
+    if (message.has_desired_state()) message.mutable_desired_state()->clear_checkpoint_target();
+    return true;
+  });
+  run.WaitForLine("replaced a lost copy of a snapshot");
+  run.scheduler.RunFor(45s);
+  EXPECT_NE(run.cluster.decision().record().previous_checkpoint().state(),
+            run.cluster.decision().record().state());
+  run.cluster.set_interceptor(nullptr);
+  ExpectRecoveryWithoutDisk(run, NodeId(GetParam()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, CopiedSnapshotTest, testing::Values(0, 1));
+
+// Open bug: journal/bug-corrupt-snapshot-copy-becomes-fallback.md. Invert the test once it is
+// fixed.
+TEST(KnownIssueTest, SnapshotKeepsAnErrorThatTheChecksumsMissIfTrainingContinues) {
+  UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
+  const uint64_t version = CreateCorruptSnapshot(run);
+  run.TrainBatches(10);
+  run.scheduler.RunFor(45s);
+  const auto reply = CallAdmin(run, MakeAdminRequest(wire::AdminRequest::READ_STATE));
+  EXPECT_EQ(reply.value().snapshots(0).health(), wire::SnapshotReport::REPLICATED);
+  EXPECT_FALSE(RollBack(run, version).ok());
+  ExpectRecoveryWithoutDisk(run, NodeId(0));
+}
+
 TEST(MemoryCorruptionTest, ServerWithRepeatedErrorsStaysOutOfTheViewUntilItRestarts) {
   const auto scenario = [](Simulation& run) {
     const auto is_in_view = [&] {
