@@ -46,7 +46,12 @@ TimePoint RetainedLogRepairer::Advance(bool has_current_head) {
   }
   if (has_running_job_) return kDistantFuture;
   if (environment_.GetTime() < next_request_time_) return next_request_time_;
-  if (source_ && (!IsReadable(source_->node) || !HasRetentionLimit() ||
+  // A reply delays the peer's heartbeats, so their absence counts only after a timeout.
+  const bool has_timed_out = request_id_ != 0;
+  if (has_timed_out) {
+    reply_timeout_ = std::min(2 * reply_timeout_, environment_.tuning().session_timeout);
+  }
+  if (source_ && ((has_timed_out && !IsReadable(source_->node)) || !HasRetentionLimit() ||
                   source_->error_count >= kMaxConsecutiveReadErrorCount)) {
     // The other sources come first.
     std::erase(unread_sources_, source_->node);
@@ -75,7 +80,7 @@ void RetainedLogRepairer::RequestBlocks() {
     range.set_first(first);
     range.set_last(last + max_segment_lifetime_);
   }
-  next_request_time_ = environment_.GetTime() + environment_.tuning().GetReplyTimeout();
+  next_request_time_ = environment_.GetTime() + reply_timeout_;
   if (source_->node == environment_.self()) {
     has_running_job_ = true;
     return log_.ReadBlocks(read, [this](const wire::LogReadReply& reply) {

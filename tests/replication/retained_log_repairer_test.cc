@@ -43,7 +43,8 @@ Replies ReadRetainedFiles(runtime::Directory& directory) {
 }
 
 // Passes a peer's `replies` to a controller with a new disk. Returns a reply for each of its files.
-Replies CopyToNewDisk(Replies replies) {
+// Each reply takes `transfer_time`, during which no heartbeat arrives.
+Replies CopyToNewDisk(Replies replies, Duration transfer_time = 0s) {
   const runtime::Topology topology{.controller_count = 3};
   FakeEnvironment environment(topology, topology.GetController(0));
   simulation::SimulatedDisk disk;
@@ -64,19 +65,29 @@ Replies CopyToNewDisk(Replies replies) {
   peers.ObserveHeartbeat(peer, wire::Heartbeat());
   RetainedLogRepairer repairer(environment, log, peers, /*max_segment_lifetime=*/128);
   replies.back().set_is_at_end(true);
-  size_t reply_count = 0;
-  for (int round = 0; round < 20; ++round) {
-    log.Advance();
-    repairer.Advance(/*has_current_head=*/true);
+  const auto advance_controller = [&] {
+    for (int round = 0; round < 10; ++round) {
+      log.Advance();
+      repairer.Advance(/*has_current_head=*/true);
+      environment.RunAllJobs();
+    }
+  };
+  advance_controller();
+  for (int round = 0; round < 10; ++round) {
     for (const auto& [receiver, message] : environment.TakeMessages()) {
+      environment.AdvanceTime(transfer_time);
+      advance_controller();
+      const uint64_t index = message.export_request().log_read().cursor().file_number();
       wire::ExportReply reply;
       reply.set_request_id(message.export_request().request_id());
-      *reply.mutable_log() = replies.at(reply_count++);
+      *reply.mutable_log() = replies.at(index);
+      reply.mutable_log()->mutable_cursor()->set_file_number(index + 1);
       repairer.HandleReply(peer, reply);
+      advance_controller();
+      peers.ObserveHeartbeat(peer, wire::Heartbeat());
+      advance_controller();
     }
-    environment.RunAllJobs();
   }
-  EXPECT_EQ(reply_count, replies.size());
   return ReadRetainedFiles(disk);
 }
 
@@ -96,6 +107,10 @@ TEST(RetainedLogRepairerTest, CopyOfACopyKeepsStepsThatShareASegment) {
 
 TEST(RetainedLogRepairerTest, RecordThatMayPrecedeASegmentDoesNotExpireIt) {
   EXPECT_EQ(CountRecords(CopyToNewDisk({MakeReply({900}, true), MakeReply({11}, false)})), 2);
+}
+
+TEST(RetainedLogRepairerTest, CopyCompletesIfEachReplyOutlastsTheFirstTimeout) {
+  EXPECT_EQ(CountRecords(CopyToNewDisk({MakeReply({}, true), MakeReply({11}, false)}, 5s)), 1);
 }
 
 }  // namespace
