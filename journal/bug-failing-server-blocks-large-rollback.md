@@ -6,8 +6,10 @@ Found by a model testing the core.
   the whole minute of the fault. With that server down, it committed in 3 s.
 - **Cause.** The rollback waited for every server that kept reporting, without a deadline.
 - **Fix.** Once half of the awaited members of a group have finished, the others have until four times that duration, and at least 3 s. They then
-  copy the result from a peer. A server that restarts while it loads the snapshot is not chosen again by that rollback.
+  copy the result from a peer. A server that restarts twice while it loads the snapshot is not chosen again by that rollback.
   The finder's script now commits in 5 s and 15 s.
 - **Tests.** `AdminTest.RollbackDoesNotWaitForASlowServer` and `RollbackIsRefusedIfTheOnlySpareServerKeepsRestarting`.
-- **Cost.** Fewer replicas score until the slow ones have caught up. If a group's only spare server restarts, however quickly, the rollback is refused
+- **Failed attempt.** The first version dropped a server after one restart. A model testing it got a rollback refused although both replicas ran
+  (`RollbackOutlastsOneQuickRestartOfTheOnlySpareServer`).
+- **Cost.** Fewer replicas score until the slow ones have caught up. If a group's only spare server restarts twice, the rollback is refused
   unless downtime is allowed. A slow server that is the only spare one is still awaited, because nothing else can do its part.

@@ -129,11 +129,11 @@ void RollbackDriver::HandleGroupFailure(NodeId server, const wire::RollbackResul
   slow_member_deadlines_.clear();
 }
 
-bool RollbackDriver::HasRestarted(NodeId server) const {
+bool RollbackDriver::HasRestartedRepeatedly(NodeId server) const {
   const wire::ServerStatus* status = membership_.FindStatus(server);
   const auto found = chosen_incarnations_.find(server);
-  return status != nullptr && found != chosen_incarnations_.end() &&
-         status->timestamp().incarnation() != found->second;
+  return status != nullptr && found != chosen_incarnations_.end() && found->second.size() > 1 &&
+         !found->second.contains(status->timestamp().incarnation());
 }
 
 bool RollbackDriver::HasRestored(NodeId server) const {
@@ -157,7 +157,8 @@ bool RollbackDriver::IsCutOffFromGateway(NodeId server) const {
 std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition) {
   // Each half serves all scores for a while.
   const auto is_unusable = [this](NodeId server) {
-    return !membership_.IsConnected(server) || IsCutOffFromGateway(server) || HasRestarted(server);
+    return !membership_.IsConnected(server) || IsCutOffFromGateway(server) ||
+           HasRestartedRepeatedly(server);
   };
   std::vector<NodeId> servers = restoring_servers_.ListGroupMembers(topology_, partition);
   std::erase_if(servers, is_unusable);
@@ -197,8 +198,7 @@ bool RollbackDriver::SuperviseRestore(bool is_awaited) {
   restoring_servers_ = {};
   for (const NodeId server : servers) {
     restoring_servers_.Insert(server);
-    chosen_incarnations_.try_emplace(server,
-                                     membership_.FindStatus(server)->timestamp().incarnation());
+    chosen_incarnations_[server].insert(membership_.FindStatus(server)->timestamp().incarnation());
   }
   membership_.Exclude(servers, "it restores the snapshot of a rollback");
   std::erase_if(servers, [this](NodeId server) { return HasRestored(server); });

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -57,8 +58,8 @@ class RollbackDriver {
   std::vector<NodeId> ChooseRestoringServers(PartitionId partition);
   void HandleGroupWithoutSpare(PartitionId partition, bool is_awaited);
   bool HasRestored(NodeId server) const;
-  // Whether `server` has restarted since it was chosen to restore the snapshot.
-  bool HasRestarted(NodeId server) const;
+  // Whether `server` has restarted twice since it was chosen to restore the snapshot.
+  bool HasRestartedRepeatedly(NodeId server) const;
   void Fail(Status error);
 
   runtime::Environment& environment_;
@@ -75,7 +76,7 @@ class RollbackDriver {
   bool is_ready_ = false;
   std::vector<std::vector<NodeId>> sources_;  // By partition.
   runtime::ServerSet restoring_servers_;
-  std::map<NodeId, uint64_t> chosen_incarnations_;
+  std::map<NodeId, std::set<uint64_t>> chosen_incarnations_;
   std::string pending_reason_;
   std::string memory_error_;  // Why method 1 has failed.
   Status error_;

@@ -242,6 +242,28 @@ TEST(AdminTest, RollbackIsRefusedIfTheOnlySpareServerKeepsRestarting) {
   RunScenario(MakeOptionsWithoutSpareMemory(2), scenario, 2, MakeSmallModel);
 }
 
+TEST(AdminTest, RollbackOutlastsOneQuickRestartOfTheOnlySpareServer) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    const NodeId spare_server(run.cluster.topology().server_count() - 1);
+    const TimePoint start_time = run.scheduler.now();
+    // Its reports change their incarnation once, before the end of the restore.
+    run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+      const Duration elapsed = run.scheduler.now() - start_time;
+      if (sender == spare_server && message.has_server_status() && elapsed < 2s) {
+        wire::Timestamp& timestamp = *message.mutable_server_status()->mutable_timestamp();
+        timestamp.set_incarnation(timestamp.incarnation() + 1);
+      }
+      return receiver != spare_server || !message.desired_state().is_restoring() || elapsed > 3s;
+    });
+    admin.Commit(MakeRollback(snapshot.version()));
+    run.cluster.set_interceptor(nullptr);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+  };
+  RunScenario(MakeOptionsWithoutSpareMemory(2), scenario, 2, MakeSmallModel);
+}
+
 TEST(AdminTest, RollbackAboveTheMemoryLimitNeedsDowntimeWithOneReplica) {
   const auto scenario = [](Simulation& run) {
     AdminClient admin(run);
