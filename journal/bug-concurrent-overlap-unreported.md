@@ -4,7 +4,8 @@
 
 **Cause.** A query returns the oldest tag of a key, so each run's final check saw only the half of the overlap that the other had sent first.
 
-**Fix.** `POST /v1/row-keys` takes a tag to ignore, and `train` gives that of its last part.
+**Fix.** `POST /v1/row-keys` takes a tag to ignore, and `train` gives that of its last part, if the file has no ids and has not grown.
+Without that condition, the file's own next part was reported as an overlap (`LaterPartOfTheSameFileIsNoConcurrentOverlap`).
 
 **Test.** `ConcurrentRunsWithoutIdsReportAnOverlapThatEachSentHalfOfFirst`.
 

@@ -8,4 +8,5 @@
 
 **Test.** `LargeIdsKeepTheirDigitsAfterAPoint`.
 
-**Cost.** A program that changes the last digits of such numbers now changes the column. Smaller ids with a point and over 7 digits are still rounded.
+**Cost.** A program that changes the last digits of such numbers now changes the column, as pandas' default CSV parser does. Its copy of a trained table is refused instead of skipped
+(`KnownIssueLargeFloatThatWasParsedInexactlyIsRefused`), and in a window 56 of 400 repeats became uncertain. Any rounding that hides such changes also merges ids, which loses events. Smaller ids with a point and over 7 digits are still rounded.

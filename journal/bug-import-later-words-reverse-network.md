@@ -6,6 +6,6 @@
 
 **Fix.** All of these are refused. The header and the comments are compared at the first row, and a list's entries have their own order.
 
-**Test.** `TargetFirstIsRefusedInLaterWordsListsAndBelowTheHeader`.
+**Test.** `TargetFirstIsRefusedInLaterWordsListsAndBelowTheHeader`. `NumbersInProseAndPartsOfWordsSuggestNoOrder` has the files that the first version refused wrongly.
 
 **Cost.** Prose below a header without known names can now be refused like prose above it.

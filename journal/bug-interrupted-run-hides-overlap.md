@@ -4,7 +4,8 @@
 
 **Cause.** The required share was that of the run's planned rows, but only applied rows have keys.
 
-**Fix.** Each batch of a file without ids stores a key for the bit width of its end offset. The share is that of the bound that those keys give, at most twice the applied rows.
+**Fix.** Each batch of a file without ids stores a key for the logarithm of its end offset. The share is that of the bound that those keys give, at most 11% above the applied rows.
+Powers of two were too coarse for the share of three quarters (`InterruptedRunWithoutIdsIsFoundDespiteAnotherDate`).
 
 **Test.** `ShareOfAnInterruptedRunWithoutIdsCountsItsAppliedRows`.
 

@@ -6,6 +6,6 @@
 
 **Fix.** For appended rows, it suffices that over half of the earlier rows are distinct.
 
-**Test.** `AppendedCopiesOfAllRowsDoNotHideTheIds`.
+**Test.** `AppendedCopiesOfAllRowsDoNotHideTheIds`. `AppendedCopyWithAnotherDateKeepsItsIdColumn` shows the same mistake in the choice of id columns, which now allows four copies.
 
 **Cost.** None measured.

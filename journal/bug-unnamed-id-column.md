@@ -4,8 +4,11 @@
 
 **Cause.** Every such column was taken for the row numbers of pandas.
 
-**Fix.** Only its numbers are ignored.
+**Fix.** Its texts count in a row that has no other value beside fields and label.
+
+**Failed attempt.** Counting them always hid a frame's named ids from its JSON Lines form, which lacks the index (`UnnamedIndexDoesNotChangeOtherIds`).
 
 **Test.** `TextInAColumnWithoutANameIsAnId`.
 
-**Cost.** If a frame has an index of texts or times and other columns that are no fields, its JSON Lines form, which lacks the index, is refused after its CSV form instead of skipped.
+**Cost.** Such ids are still ignored beside another column that is no field, so that file counts as one without ids.
+`test_ids_beside_a_dropped_id_column_or_without_a_name_are_learned_once` is a strict expected failure.

@@ -200,6 +200,21 @@ def test_a_few_changed_rows_or_a_changed_id_column_are_learned_once(trainer, beg
     check_row_count(trainer.count_applied_rows(), len(ROWS))
 
 
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="no key has only these ids")
+@pytest.mark.parametrize(("id_name", "other_format"), [("id", "trace-{}"), ("", "paid")])
+def test_ids_beside_a_dropped_id_column_or_without_a_name_are_learned_once(
+    trainer, id_name, other_format
+):
+    rows = [
+        row | {"id": ""} | {id_name: row["id"], "other": other_format.format(row["id"])}
+        for row in ROWS
+    ]
+    trainer.train_rows(rows[:1000])
+    window = [row | {"other": ""} if id_name else row for row in rows[:899:-1]]
+    trainer.train_rows(window, check=False)
+    check_row_count(trainer.count_applied_rows(), len(ROWS))
+
+
 def test_a_reordered_window_is_learned_once(trainer):
     for rows in ROWS[:1000], ROWS[:500:-1]:
         trainer.train_rows(rows, check=False)

@@ -67,7 +67,7 @@ void IdColumnFinder::SelectCandidateColumns() {
   }
   for (const std::vector<CellHash>& cells : sample_rows_) {
     for (const CellHash& cell : cells) {
-      if (2 * distinct_counts[cell.name] <= sample_rows_.size()) continue;
+      if (4 * distinct_counts[cell.name] < sample_rows_.size()) continue;
       candidate_columns_.try_emplace(cell.name, Candidate{.file_order = candidate_columns_.size()});
     }
   }

@@ -55,7 +55,7 @@ class IdColumnFinder {
     std::vector<uint64_t> values;  // Each row's CellHash::value, or 0 if the cell is absent.
   };
 
-  // A candidate has distinct values in over half of sample_rows_.
+  // A candidate has distinct values in a quarter of sample_rows_.
   void SelectCandidateColumns();
   void AppendCandidateCells(std::span<const CellHash> cells);
 

@@ -181,18 +181,22 @@ OtherColumnHasher::ValueHashes OtherColumnHasher::AddRow(const TableRow& row,
   uint64_t sum = 0;
   cells_.clear();
   const auto add_cell = [&](std::string_view name, std::string_view text) {
-    // A number in a column without a name is the index that pandas writes to CSV only.
-    // It writes an infinity to JSON as null.
-    if ((name.empty() && api::ParseFiniteNumber(text)) || IsAbsentCell(text) || text == "inf" ||
-        text == "-inf")
-      return;
+    // pandas writes an infinity to JSON as null.
+    if (IsAbsentCell(text) || text == "inf" || text == "-inf") return;
     ++hashes_.value_count;
     const uint64_t name_hash = HashBytes(NormalizeText(name));
     cells_.push_back({name_hash, HashCellValue(name_hash, CanonicalizeOtherCell(
                                                               text, options.has_decimal_comma))});
     sum += cells_.back().value;
   };
-  for (const auto& [name, text] : row.other_cells) add_cell(name, text);
+  for (const auto& [name, text] : row.other_cells) {
+    if (!name.empty()) add_cell(name, text);
+  }
+  // A column without a name is the index that pandas writes to CSV only, so it must not change the
+  // hash of other values.
+  for (const auto& [name, text] : row.other_cells) {
+    if (name.empty() && cells_.empty() && !api::ParseFiniteNumber(text)) add_cell(name, text);
+  }
   const uint64_t top_level_sum = sum;
   for (const auto& [path, text] : row.nested_cells) add_cell(path, text);
   hashes_.values = HashBytes(ViewBytes(std::array{hashes_.values, sum}));

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cmath>
 
 #include "api/row_key_json.h"
@@ -31,9 +30,13 @@ uint32_t HashProducerId(std::string_view producer_id) {
 // A part's first batch stores it, so it expires no later than the part's other keys.
 uint64_t ComputePartKey(const std::string& producer_id) { return HashBytes("part " + producer_id); }
 
-// In a file without ids, each batch stores it for the bit width of its end offset in the part.
-uint64_t ComputeProgressKey(uint64_t tag, uint64_t bit_width) {
-  return HashBytes(ViewBytes(std::array{tag, bit_width}), HashBytes("progress"));
+// The levels of all row counts fit one query.
+constexpr int kProgressLevelsPerBit = 7;
+
+// In a file without ids, each batch stores it for the level of its end offset in the part, which is
+// logarithmic.
+uint64_t ComputeProgressKey(uint64_t tag, uint64_t level) {
+  return HashBytes(ViewBytes(std::array{tag, level}), HashBytes("progress level"));
 }
 
 StatusOr<std::vector<uint64_t>> FetchTags(BlockingClient& client, std::span<const uint64_t> keys,
@@ -204,7 +207,7 @@ std::vector<TaggedRow> RemoveRowsWithoutIds(const RowSpool& spool, std::vector<T
 using PartRowCounts = absl::flat_hash_map<uint64_t, uint64_t>;  // By tag.
 
 // Returns the row counts of the parts of `rows`. For an interrupted part with progress keys and
-// enough of `rows` to matter, it is at most twice the count of its applied rows.
+// enough of `rows` to matter, it is at most 11% above the count of its applied rows.
 StatusOr<PartRowCounts> FetchPartRowCounts(BlockingClient& client,
                                            std::span<const TaggedRow> rows) {
   PartRowCounts row_counts;
@@ -213,12 +216,15 @@ StatusOr<PartRowCounts> FetchPartRowCounts(BlockingClient& client,
     uint64_t& row_count =
         row_counts.try_emplace(row.tag, static_cast<uint32_t>(row.tag)).first->second;
     if (++match_counts[row.tag] != kMinMatchCount) continue;
-    std::array<uint64_t, kRowCountBits + 1> keys{};
+    std::array<uint64_t, kProgressLevelsPerBit * kRowCountBits + 1> keys{};
     for (size_t index = 0; index < keys.size(); ++index)
       keys[index] = ComputeProgressKey(row.tag, index);
     ASSIGN_OR_RETURN(std::vector<uint64_t> tags, FetchTags(client, keys));
     while (!tags.empty() && tags.back() == 0) tags.pop_back();
-    if (!tags.empty()) row_count = std::min(row_count, uint64_t{1} << (tags.size() - 1));
+    if (tags.empty()) continue;
+    const double max_row_count =
+        std::exp2(static_cast<double>(tags.size()) / kProgressLevelsPerBit);
+    row_count = std::min(row_count, static_cast<uint64_t>(max_row_count));
   }
   return row_counts;
 }
@@ -339,7 +345,10 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
     add_key(ComputePartKey(part.producer_id));
   }
   const uint64_t tag = ComputePartTag(part.producer_id, part.rows.size());
-  if (!spool_.has_row_ids()) add_key(ComputeProgressKey(tag, std::bit_width(end_offset)));
+  if (!spool_.has_row_ids()) {
+    add_key(ComputeProgressKey(
+        tag, static_cast<uint64_t>(kProgressLevelsPerBit * std::log2(end_offset))));
+  }
   return fmt::format(
       R"("row_keys":"{}","row_tag":"{}","unique_key_count":{},"unique_after_version":{})",
       api::FormatHexIntegers(keys), api::FormatHexIntegers(std::array{tag}), unique_key_count,

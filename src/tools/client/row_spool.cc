@@ -67,6 +67,23 @@ bool HasRowIds(std::span<const RowSpool::RowKeys> row_keys, uint64_t RowSpool::R
          DistinguishesRows(id_count, CountDistinctKeys(row_keys, key));
 }
 
+// Whether the rows without a value in an id column have ids in their other columns, such as a
+// terminal and a receipt number. A few rows are no evidence.
+bool HasCompositeIds(std::span<const RowSpool::RowKeys> row_keys,
+                     std::span<const uint64_t> other_hashes) {
+  constexpr size_t kMinDistinctCount = 8;
+  std::vector<uint64_t> value_hashes;
+  std::vector<uint64_t> row_hashes;
+  for (size_t index = 0; index < row_keys.size(); ++index) {
+    if (row_keys[index].id_columns != row_keys[index].fields) continue;
+    value_hashes.push_back(other_hashes[index]);
+    row_hashes.push_back(row_keys[index].columns);
+  }
+  const size_t distinct_count = CountDistinctHashes(std::move(value_hashes));
+  return distinct_count >= kMinDistinctCount &&
+         DistinguishesRows(distinct_count, CountDistinctHashes(std::move(row_hashes)));
+}
+
 // Both are 0 for a row without a timestamp.
 struct TimestampHashes {
   uint64_t texts = 0;
@@ -99,6 +116,7 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
   if (file == nullptr || spool.prefix_file_ == nullptr) return MakeFileError();
   Prefix prefix;
   OtherColumnHasher other_columns;
+  std::vector<uint64_t> other_value_hashes;
   std::vector<uint64_t> time_hashes;
   std::vector<uint64_t> id_hashes;
   std::vector<uint64_t> top_level_id_hashes;
@@ -118,6 +136,7 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     spool.row_keys_.push_back({field_hash, ComputeRowKey(field_hash, other_hashes.all),
                                ComputeRowKey(field_hash, other_hashes.top_level),
                                millisecond_hash});
+    other_value_hashes.push_back(other_hashes.all);
     if (time_hash != 0) time_hashes.push_back(time_hash);
     if (other_hashes.all != 0) id_hashes.push_back(time_hash + other_hashes.all);
     if (other_hashes.top_level != 0)
@@ -142,6 +161,8 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
     spool.row_keys_[index].id_columns =
         spool.ComputeIdKey(index, spool.ranked_columns_, spool.ranked_columns_.id_column_count);
   }
+  spool.has_composite_ids_ = spool.ranked_columns_.id_column_count == 0 ||
+                             HasCompositeIds(spool.row_keys_, other_value_hashes);
   const size_t time_count = CountDistinctHashes(std::move(time_hashes));
   const size_t id_count = CountDistinctHashes(std::move(id_hashes));
   spool.has_top_level_ids_ = HasRowIds(spool.row_keys_, &RowKeys::top_level_columns, time_count,
@@ -158,7 +179,7 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
 bool RowSpool::HasIdValue(uint64_t row_index) const {
   const RowKeys& keys = row_keys_[row_index];
   return (has_distinct_timestamps_ && keys.timestamps != 0) ||
-         (ranked_columns_.id_column_count > 0 ? keys.id_columns : keys.columns) != keys.fields;
+         (has_composite_ids_ ? keys.columns : keys.id_columns) != keys.fields;
 }
 
 bool RowSpool::PrefixHasRowIds(uint64_t prefix_row_count) const {

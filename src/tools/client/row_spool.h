@@ -95,6 +95,7 @@ class RowSpool {
   std::vector<RowKeys> row_keys_;
   IdColumnFinder id_column_finder_;
   RankedColumns ranked_columns_;
+  bool has_composite_ids_ = false;  // A row needs no value in an id column to have an id.
   // The two criteria of has_row_ids, for the distinct rows.
   bool has_distinct_timestamps_ = false;
   bool has_distinct_other_values_ = false;

@@ -16,15 +16,23 @@ constexpr uint64_t kMaxDefaultStepRows = 10'000;
 // Each conflict means that another run has started a part.
 constexpr int kMaxConflictCount = 100;
 
+// Returns 0 for anything but a regular file.
+uint64_t GetInputSize(const std::string& path) {
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(path, error);
+  return error || path == "-" ? 0 : size;
+}
+
 class Trainer {
  public:
   Trainer(BlockingClient& client, const ModelDescription& model, const TrainFileOptions& options,
-          RowSpool& spool, std::string_view request_key)
+          RowSpool& spool, std::string_view request_key, uint64_t input_size)
       : client_(client),
         model_(model),
         options_(options),
         spool_(spool),
         request_key_(request_key),
+        input_size_(input_size),
         anchors_(spool.row_hashes()),
         row_keys_(spool, anchors_),
         summary_{.row_count = spool.row_count(), .positive_count = spool.positive_count()},
@@ -122,7 +130,10 @@ class Trainer {
   // Concurrent runs exclude each other only if their overlap has an anchor, or its rows have ids.
   Status CheckConcurrentRuns(const std::vector<RowInterval>& sent_rows) {
     const FilePart& part = known_.parts.back();
-    const uint64_t tag = ComputePartTag(part.producer_id, part.rows.size());
+    // The search must not reach the keys of a later part of this file, which known_ lacks.
+    const bool excludes_own_tag =
+        !spool_.has_row_ids() && GetInputSize(options_.path) <= input_size_;
+    const uint64_t tag = !excludes_own_tag ? 0 : ComputePartTag(part.producer_id, part.rows.size());
     ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(known_, sent_rows, tag));
     if (matches.repeated_rows.empty()) {
       if (matches.ambiguous_rows.empty()) return OkStatus();
@@ -254,6 +265,7 @@ class Trainer {
   const TrainFileOptions& options_;
   RowSpool& spool_;
   std::string_view request_key_;
+  uint64_t input_size_;  // Before spool_ was read.
   FileAnchors anchors_;
   FileRowKeys row_keys_;
   TrainSummary summary_;
@@ -277,13 +289,6 @@ StatusOr<RowSpool> ReadValidRows(RequestRowReader& reader, const TrainFileOption
   return spool;
 }
 
-// Returns 0 for anything but a regular file.
-uint64_t GetInputSize(const std::string& path) {
-  std::error_code error;
-  const uint64_t size = std::filesystem::file_size(path, error);
-  return error || path == "-" ? 0 : size;
-}
-
 }  // namespace
 
 uint64_t ChooseStepRows(uint64_t row_count) {
@@ -305,7 +310,7 @@ StatusOr<TrainSummary> TrainFile(BlockingClient& client, const ModelDescription&
     const uint64_t input_size = GetInputSize(options.path);
     ASSIGN_OR_RETURN(RequestRowReader reader, RequestRowReader::Open(options.path, model, table));
     ASSIGN_OR_RETURN(RowSpool spool, ReadValidRows(reader, options));
-    Trainer trainer(client, model, options, spool, reader.request_key());
+    Trainer trainer(client, model, options, spool, reader.request_key(), input_size);
     StatusOr<TrainSummary> summary = trainer.Run();
     if (!trainer.has_overlap() || read_count == kMaxReadCount ||
         GetInputSize(options.path) <= input_size) {

@@ -129,7 +129,7 @@ Status CheckLaterWords(const TableHeader& header, std::string_view line,
     const std::string& cell = cells[header.cell_indices[index]];
     const auto has_word = [&](std::string_view column) {
       return std::ranges::any_of(ListSuggestiveWords(cell),
-                                 [&](const std::string& word) { return word.contains(column); });
+                                 [&](const std::string& word) { return word.starts_with(column); });
     };
     if (has_word(columns[1 - index]) && !has_word(columns[index])) {
       return MakePositionError(cell, columns[1 - index], columns[index], columns);
@@ -264,9 +264,11 @@ Status CommentOrderChecker::CheckComment(std::string_view line,
   RETURN_IF_ERROR(check_word(text, first_mentioned_column_));
   // Synonyms count only in a list's entry, because prose has "to" and "from" in any order.
   std::vector<std::string> words = ListSuggestiveWords(line);
-  const bool is_numbered = std::erase(words, "column") + std::erase(words, "col") > 0 ||
-                           std::ranges::find_if(text, absl::ascii_isdigit) <
-                               std::ranges::find_if(text, absl::ascii_isalpha);
+  const std::string_view entry =
+      std::string_view(text).substr(std::min(text.find_first_not_of(" \t#%(["), text.size()));
+  const bool is_numbered =
+      std::erase(words, "column") + std::erase(words, "col") > 0 ||
+      (entry.find_first_of("012") == 0 && entry.find_first_of(".:=)] \t") == 1);
   if (!is_numbered && words.size() != 1) return OkStatus();
   const auto name = std::ranges::find_if(words, [&](const std::string& word) {
     return word.starts_with(columns[0]) || word.starts_with(columns[1]);

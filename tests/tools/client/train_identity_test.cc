@@ -1,4 +1,5 @@
 // Which rows `neurocut train` recognizes as applied.
+#include <fstream>
 #include <numeric>
 
 #include "base/bytes.h"
@@ -545,6 +546,69 @@ TEST_F(TrainIdentityTest, ColumnThatIsUniqueOnlyInASmallFileDoesNotHideRepeatedI
   ASSERT_TRUE(TrainText(format_export(400, 90, 2, 1)).ok());
   EXPECT_THAT(TrainText(format_export(879, 400, 3, -1)).status(),
               api::IsError(kAlreadyExists, "lines 392 to 401 cannot be classified"));
+}
+
+// An expected failure: the row should be skipped. The numbers differ in their last bit.
+TEST_F(TrainIdentityTest, KnownIssueLargeFloatThatWasParsedInexactlyIsRefused) {
+  ASSERT_TRUE(TrainText("received,customer,y\n1711930000.1343641,c,0\n").ok());
+  EXPECT_THAT(TrainText("received,customer,y\n1711930000.1343644,c,0\n").status(),
+              api::IsError(kAlreadyExists, "columns that are not fields"));
+}
+
+TEST_F(TrainIdentityTest, UnnamedIndexDoesNotChangeOtherIds) {
+  ASSERT_TRUE(TrainText(",id,customer,y\n2025-01-01,1,a,0\n").ok());
+  EXPECT_EQ(TrainText(R"({"id":1,"customer":"a","y":0})").status(), OkStatus());
+  EXPECT_EQ(CountAppliedRows(), 1);
+}
+
+TEST_F(TrainIdentityTest, CompositeIdCountsDespiteAnEmptyIdColumn) {
+  const auto format_receipts = [](int first_index, int step) {
+    std::string text = "terminal_number,receipt,code,customer,y\n";
+    for (int count = 0, index = first_index; count < 2000; ++count, index += step) {
+      text += fmt::format("{},{},{},c{},0\n", index % 50, index / 50,
+                          index % 200 == 0 ? "" : fmt::format("a{}", index), index);
+    }
+    return text;
+  };
+  ASSERT_TRUE(TrainText(format_receipts(1, 1)).ok());
+  EXPECT_THAT(TrainText(format_receipts(3999, -1)).status(),
+              api::IsError(kAlreadyExists, "line 2001 repeat rows"));
+}
+
+TEST_F(TrainIdentityTest, AppendedCopyWithAnotherDateKeepsItsIdColumn) {
+  const std::string text = kDatedHeader + FormatDatedRows(0, 100, 1);
+  ASSERT_TRUE(TrainText(text).ok());
+  EXPECT_THAT(TrainText(text + FormatDatedRows(99, 100, 2, -1)).status(),
+              api::IsError(kAlreadyExists, "lines 102 to 201 cannot be classified"));
+}
+
+TEST_F(TrainIdentityTest, InterruptedRunWithoutIdsIsFoundDespiteAnotherDate) {
+  std::array<std::string, 2> texts = {kDatedHeader, kDatedHeader};
+  for (int index = 0; index < 2000; ++index) {
+    if (index < 1000) texts[0] += fmt::format(",c{},1,0\n", index);
+    texts[1] += fmt::format(",c{},2,0\n", 1999 - index);
+  }
+  service.SetOutcomes({kOk, kOk, kOk, kPermissionDenied});
+  ASSERT_FALSE(TrainText(texts[0], {.max_rows_in_flight = 100}).ok());
+  EXPECT_THAT(TrainText(texts[1]).status(),
+              api::IsError(kAlreadyExists, "lines 1702 to 2001 repeat rows"));
+}
+
+TEST_F(TrainIdentityTest, LaterPartOfTheSameFileIsNoConcurrentOverlap) {
+  const TemporaryFile file(FormatRows(1000));
+  bool has_other_run = false;
+  const auto start_other_run = [&](const TrainSummary& summary) {
+    if (summary.applied_row_count == 0 || std::exchange(has_other_run, true)) return;
+    std::string renewals;
+    for (int index = 99; index >= 0; --index) renewals += FormatMoreRows(1, index);
+    std::ofstream(file.path(), std::ios::app) << renewals;
+    EXPECT_TRUE(TrainText(FormatRows(1000) + renewals).ok());
+  };
+  BlockingClient client({GetEndpoint()}, {.retry_timeout = 60s});
+  const TrainFileOptions train = {
+      .path = file.path(), .table = {.label_column = "y"}, .on_progress = start_other_run};
+  EXPECT_EQ(TrainFile(client, FetchModelDescription(client).value(), train).status(), OkStatus());
+  EXPECT_EQ(CountAppliedRows(), 1100);
 }
 
 TEST_F(TrainIdentityTest, RemainderRefusesAppendedRepeatsOfItsOwnRows) {

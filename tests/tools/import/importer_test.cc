@@ -212,6 +212,14 @@ TEST_F(ImporterTest, HeaderThatNamesTheIdColumnsOverridesProse) {
   }
 }
 
+TEST_F(ImporterTest, NumbersInProseAndPartsOfWordsSuggestNoOrder) {
+  for (const std::string preamble :
+       {"# 8-bit post-training quantization\n# 3 epochs of pre-training",
+        "# 2024-01-01: converted to CSV\n# 2024-01-02: pruned from v1", "user,resource,weight"}) {
+    EXPECT_EQ(ImportFiles({preamble + "\n1,9,0.5\n"}), "") << preamble;
+  }
+}
+
 TEST_F(ImporterTest, FindsTheDepthOrCycleOfAShuffledChain) {
   const auto make_chain = [](int length, bool is_closed) {
     std::vector<std::string> lines;
