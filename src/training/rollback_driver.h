@@ -77,7 +77,8 @@ class RollbackDriver {
   std::vector<std::vector<NodeId>> sources_;  // By partition.
   runtime::ServerSet restoring_servers_;
   std::map<NodeId, std::set<uint64_t>> chosen_incarnations_;
-  std::string pending_reason_;
+  // Never empty, since a gateway takes a reply without a reason for a final one.
+  std::string pending_reason_ = "the rollback waits for the cluster to commit";
   std::string memory_error_;  // Why method 1 has failed.
   Status error_;
 };

@@ -60,6 +60,28 @@ TEST(AdminTest, ResentRequestGetsItsFirstOutcome) {
   });
 }
 
+// The view is empty at the rollback's first supervision, so it awaits no server and cannot commit.
+TEST(AdminTest, RollbackThatCannotCommitGetsNoFinalAnswer) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    bool has_started = false;
+    run.cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
+      has_started |= message.desired_state().has_rollback();
+      return !has_started || sender.value() >= run.cluster.topology().server_count();
+    });
+    size_t answer_count = 0;
+    admin.Start(MakeRollback(run.model->settings().initial_version.value()),
+                [&](const StatusOr<wire::AdminReply>&) { ++answer_count; });
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return has_started; }, 5s));
+    run.cluster.Pause(run.cluster.GetCoordinator(), 1500ms);
+    run.scheduler.RunFor(8s);
+    EXPECT_EQ(answer_count, 0);
+    run.cluster.set_interceptor(nullptr);
+    admin.FinishRequests();
+  };
+  RunScenario({.controller_count = 1}, scenario, 4, MakeSmallModel);
+}
+
 class RollbackTest : public testing::TestWithParam<uint32_t> {};  // The replica count.
 
 TEST_P(RollbackTest, ScoresStayFreshThroughASlowPreparation) {
