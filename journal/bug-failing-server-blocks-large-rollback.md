@@ -12,4 +12,6 @@ Found by a model testing the core.
 - **Failed attempt.** The first version dropped a server after one restart. A model testing it got a rollback refused although both replicas ran
   (`RollbackOutlastsOneQuickRestartOfTheOnlySpareServer`).
 - **Cost.** Fewer replicas score until the slow ones have caught up. If a group's only spare server restarts twice, the rollback is refused
-  unless downtime is allowed. A slow server that is the only spare one is still awaited, because nothing else can do its part.
+  unless downtime is allowed.
+- **Open.** A slow server that is the only spare one is still awaited, because no peer's duration gives a deadline: over 44 s instead of 4 s with two replicas
+  (`KnownIssueRollbackWaitsForTheOnlySpareServer`).

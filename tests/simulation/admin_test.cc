@@ -241,6 +241,24 @@ TEST(AdminTest, RollbackDoesNotWaitForASlowServer) {
   RunScenario(MakeOptionsWithoutSpareMemory(3), scenario, 2, MakeSmallModel);
 }
 
+// It asserts the violation; see journal/bug-failing-server-blocks-large-rollback.md.
+TEST(AdminTest, KnownIssueRollbackWaitsForTheOnlySpareServer) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    const NodeId slow_server(run.cluster.topology().server_count() - 1);
+    const TimePoint end_time = run.scheduler.now() + 20s;
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      return receiver != slow_server || !message.desired_state().is_restoring() ||
+             run.scheduler.now() > end_time;
+    });
+    admin.Commit(MakeRollback(snapshot.version()));
+    run.cluster.set_interceptor(nullptr);
+    EXPECT_GT(run.scheduler.now(), end_time);
+  };
+  RunScenario(MakeOptionsWithoutSpareMemory(2), scenario, 1, MakeSmallModel);
+}
+
 TEST(AdminTest, RollbackIsRefusedIfTheOnlySpareServerKeepsRestarting) {
   const auto scenario = [](Simulation& run) {
     AdminClient admin(run);
