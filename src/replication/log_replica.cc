@@ -357,7 +357,10 @@ void LogReplica::WriteRetainedFiles(std::move_only_function<Status(storage::LogF
 // committed past the fallback checkpoint without this disk, no recovery needs its log files.
 void LogReplica::HaltAfterFailedWrite(Status error) {
   const Version needed = GetOldestNeededVersion();
-  if (!newest_stored_record_version_ || *newest_stored_record_version_ >= needed) {
+  // A record shows only that a majority has stored its predecessor, and a rollback's record is its
+  // own fallback checkpoint.
+  if (!newest_stored_record_version_ || *newest_stored_record_version_ >= needed ||
+      records_.upper_bound(needed) == records_.end()) {
     return environment_.Halt(std::move(error));
   }
   has_failed_write_ = true;

@@ -158,5 +158,25 @@ TEST(FullDiskTest, ControllerFreesItsLogOnlyOnceNoRecoveryNeedsIt) {
   }
 }
 
+// A rollback's record names its own version as the fallback.
+TEST(FullDiskTest, ControllerKeepsItsLogUntilAMajorityHasStoredARollback) {
+  SimulatedDisk disk;
+  {
+    Controller controller(disk);
+    controller.log.AddRecord(MakeRecord(10, 0));
+    controller.WriteFiles();
+  }
+  disk.set_full(true);
+  for (const uint64_t head_version : {11, 12}) {
+    Controller controller(disk);
+    wire::Record head = MakeRecord(head_version, /*fallback_version=*/11);
+    head.set_previous_record_hash(controller.log.FindHash(Version(head_version - 1)).value_or(0));
+    controller.log.AddRecord(head);
+    controller.WriteFiles();
+    EXPECT_FALSE(controller.environment.halt_error().ok());
+    EXPECT_EQ(Controller(disk).log.FindRecord(Version(10)) != nullptr, head_version == 11);
+  }
+}
+
 }  // namespace
 }  // namespace neurocut::replication
