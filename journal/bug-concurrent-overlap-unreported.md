@@ -10,3 +10,5 @@ Without that condition, the file's own next part was reported as an overlap (`La
 **Test.** `ConcurrentRunsWithoutIdsReportAnOverlapThatEachSentHalfOfFirst`.
 
 **Cost.** One more field in the query. The rows are still learned twice before they are reported.
+
+**Still open.** A run whose file grew meanwhile can miss the overlap, because a tag does not show whether its part continues that file (`KnownIssueRunOfAGrowingFileOmitsAConcurrentOverlap`).

@@ -7,6 +7,7 @@
 **Fix.** Its texts count in a row that has no other value beside fields and label.
 
 **Failed attempt.** Counting them always hid a frame's named ids from its JSON Lines form, which lacks the index (`UnnamedIndexDoesNotChangeOtherIds`).
+Counting times turned off the rule for files without ids (`UnnamedIndexOfTimesIsNoId`).
 
 **Test.** `TextInAColumnWithoutANameIsAnId`.
 

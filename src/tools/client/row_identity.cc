@@ -195,7 +195,11 @@ OtherColumnHasher::ValueHashes OtherColumnHasher::AddRow(const TableRow& row,
   // A column without a name is the index that pandas writes to CSV only, so it must not change the
   // hash of other values.
   for (const auto& [name, text] : row.other_cells) {
-    if (name.empty() && cells_.empty() && !api::ParseFiniteNumber(text)) add_cell(name, text);
+    if (!name.empty() || !cells_.empty()) continue;
+    // The canonical form of a time or a duration is a number too.
+    if (!api::ParseFiniteNumber(CanonicalizeOtherCell(text, options.has_decimal_comma))) {
+      add_cell(name, text);
+    }
   }
   const uint64_t top_level_sum = sum;
   for (const auto& [path, text] : row.nested_cells) add_cell(path, text);

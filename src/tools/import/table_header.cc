@@ -128,8 +128,9 @@ Status CheckLaterWords(const TableHeader& header, std::string_view line,
   for (const size_t index : {0, 1}) {
     const std::string& cell = cells[header.cell_indices[index]];
     const auto has_word = [&](std::string_view column) {
-      return std::ranges::any_of(ListSuggestiveWords(cell),
-                                 [&](const std::string& word) { return word.starts_with(column); });
+      return std::ranges::any_of(ListSuggestiveWords(cell), [&](const std::string& word) {
+        return word.contains(column) && !word.contains("resource");
+      });
     };
     if (has_word(columns[1 - index]) && !has_word(columns[index])) {
       return MakePositionError(cell, columns[1 - index], columns[index], columns);

@@ -611,6 +611,35 @@ TEST_F(TrainIdentityTest, LaterPartOfTheSameFileIsNoConcurrentOverlap) {
   EXPECT_EQ(CountAppliedRows(), 1100);
 }
 
+TEST_F(TrainIdentityTest, UnnamedIndexOfTimesIsNoId) {
+  ASSERT_TRUE(TrainText(FormatRows(200)).ok());
+  std::string text = fmt::format(",{}", kHeader);
+  for (int index = 299; index >= 100; --index) {
+    text += fmt::format("2025-01-01 00:00:00.{},{}", index, FormatMoreRows(1, index));
+  }
+  EXPECT_THAT(TrainText(text).status(), api::IsError(kAlreadyExists, "lines 102 to 201 repeat"));
+}
+
+// An expected failure: the run should report 400 rows.
+TEST_F(TrainIdentityTest, KnownIssueRunOfAGrowingFileOmitsAConcurrentOverlap) {
+  const TemporaryFile file(FormatRows(1000));
+  bool has_other_run = false;
+  const auto start_other_run = [&](const TrainSummary& summary) {
+    if (summary.applied_row_count < 500 || std::exchange(has_other_run, true)) return;
+    std::ofstream(file.path(), std::ios::app) << FormatMoreRows(1, 1000);
+    std::string text = FormatRows(600, 5000);
+    for (int index = 699; index >= 300; --index) text += FormatMoreRows(1, index);
+    EXPECT_TRUE(TrainText(text, {.producer_id = "other"}).ok());
+  };
+  BlockingClient client({GetEndpoint()}, {.retry_timeout = 60s});
+  const TrainFileOptions train = {.path = file.path(),
+                                  .table = {.label_column = "y"},
+                                  .max_rows_in_flight = 100,
+                                  .on_progress = start_other_run};
+  EXPECT_EQ(TrainFile(client, FetchModelDescription(client).value(), train).status(), OkStatus());
+  EXPECT_EQ(CountAppliedRows(), 2000);
+}
+
 TEST_F(TrainIdentityTest, RemainderRefusesAppendedRepeatsOfItsOwnRows) {
   const TrainFileOptions options = {.producer_id = "remainder:1"};
   ASSERT_TRUE(TrainText(FormatRows(100), options).ok());

@@ -192,9 +192,9 @@ TEST_F(ImporterTest, CommentsThatMentionTheTargetFirstAreRefused) {
 
 TEST_F(ImporterTest, TargetFirstIsRefusedInLaterWordsListsAndBelowTheHeader) {
   for (const std::string preamble :
-       {"id_target,id_source,weight", "bodyId_post,bodyId_pre,weight", "node_to,node_from,weight",
-        "# Source: checkpoint 7\n# 1. target\n# 2. source", "# 1. postsynaptic\n# 2. presynaptic",
-        "# column 1: dst\n# column 2: src", "# dst\n# src",
+       {"id_target,id_source,weight", "idtarget,idsource,weight", "bodyId_post,bodyId_pre,weight",
+        "node_to,node_from,weight", "# Source: checkpoint 7\n# 1. target\n# 2. source",
+        "# 1. postsynaptic\n# 2. presynaptic", "# column 1: dst\n# column 2: src", "# dst\n# src",
         "i,j,w\n# i is the target, j is the source"}) {
     EXPECT_THAT(ImportFiles({preamble + "\n9,1,0.5\n"}), HasSubstr("may mean target")) << preamble;
   }
