@@ -603,6 +603,23 @@ TEST(MemoryCorruptionTest, RestartedServerReplacesItsCorruptCheckpoint) {
   ExpectRecoveryWithoutDisk(run, NodeId(1));
 }
 
+// Open bug: journal/bug-corrupt-snapshot-copy-becomes-fallback.md. Invert the test once it is
+// fixed.
+TEST(KnownIssueTest, IdleRestartNeedsSpaceForACheckpoint) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .replica_count = 2});
+  run.scheduler.RunFor(3s);
+  run.TrainBatches(10);
+  run.scheduler.RunFor(15s);
+  run.cluster.GetMachine(NodeId(0)).disk.set_full(true);
+  run.scheduler.RunFor(5s);
+  constexpr std::string_view kWriteErrorMessage = "cannot write a checkpoint";
+  EXPECT_EQ(run.log.CountLines(kWriteErrorMessage), 0);
+  run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
+  run.scheduler.RunFor(10s);
+  EXPECT_GT(run.log.CountLines(kWriteErrorMessage), 0);
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
 // The parameter is the server that loses its disk.
 class CopiedSnapshotTest : public testing::TestWithParam<uint32_t> {};
 
