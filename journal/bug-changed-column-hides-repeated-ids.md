@@ -21,3 +21,6 @@ A batch may have five keys for each row. `train` needs 8 more bytes for each row
 **Still open.** `test_a_few_changed_rows_or_a_changed_id_column_are_learned_once` is a strict expected failure for two cases.
 A few matches are what restarting row numbers give. A row with one equal and one changed id column looks like a recurring payment with a new transaction id.
 `test_ids_beside_a_dropped_id_column_or_without_a_name_are_learned_once` shows that dropping one of several id columns hides the others.
+
+The first version read one value past the end of a column when an interrupted file had no new rows. The bounds checks of the sanitizer build
+found that in three tests, such as `InterruptedRunListsRowsThatDifferOnlyInNestedValues`.

@@ -430,7 +430,7 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
 }
 
 void FileRowKeys::MatchOwnRows(uint64_t first_row_index, RowMatches& matches) const {
-  if (first_row_index == 0) return;
+  if (first_row_index == 0 || first_row_index == spool_.row_count()) return;
   const auto select_equal_rows = [&](const auto& get_key) {
     absl::flat_hash_map<uint64_t, bool> has_earlier_row;  // By the key of a later row.
     for (uint64_t index = first_row_index; index < spool_.row_count(); ++index) {
