@@ -10,4 +10,4 @@
 
 **Tests.** `NewIdsThatExtendARunOfEqualFieldsAreNotCalledRepeats` and `ManyNewIdsWithRecurringFieldsAreNotCalledRepeats`.
 
-**Cost.** The user must compare those lines. Without matching ids, nothing distinguishes such a row from a repeat.
+**Cost.** The user must compare those lines. Without any matching id, such rows are [listed as unclassified](bug-recurring-payments-called-repeats.md).

@@ -10,4 +10,7 @@ refused. Applying it would learn a re-export with a changed `exported_at` twice.
 
 **Test.** `test_equal_fields_with_other_ids_are_refused` in `tests/system/test_train_once.py` fails with d6211c7.
 
-**Limit.** A file without any other value is not compared by them.
+**A second case.** If only the earlier file lacked other values, the later one was still skipped with exit code 0. It is now refused too, as is a copy that gained its first such column
+(`test_ids_that_only_the_later_file_has_are_not_ignored`).
+
+**Limit.** A later file without any other value is skipped. It has the same bytes whether it is a rerun or new events, and a rerun must succeed.

@@ -23,6 +23,7 @@ from harness.tables import (
 from harness.workload import PAYMENT_MODEL, make_batch
 
 ROWS = make_table("rows", 1500)
+UNCLASSIFIED_LINES = r"lines ([\d, to]+) cannot be classified"
 
 
 class Trainer:
@@ -182,7 +183,7 @@ def test_a_sorted_window_with_another_export_date_is_learned_once(trainer):
     rows = sorted(ROWS[900:], key=lambda row: row["amount"])
     rows = [row | {"exported": "tuesday"} for row in rows]
     error = trainer.get_refusal_of_rows(rows)
-    listed_rows = select_advised_rows(rows, error, r"lines ([\d, to]+) cannot be classified")
+    listed_rows = select_advised_rows(rows, error, UNCLASSIFIED_LINES)
     assert {row["id"] for row in listed_rows} == {row["id"] for row in ROWS[900:1000]}
     trainer.train_rows([row for row in rows if row not in listed_rows])
     check_row_count(trainer.count_applied_rows(), len(ROWS))
@@ -481,3 +482,55 @@ def test_nested_ids_distinguish_appended_events_within_one_second(start_trainer)
     trainer.train_file(write_table(path, rows[:3]))
     trainer.train_file(write_table(path, rows))
     check_row_count(trainer.count_applied_rows(), len(rows))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("id_format", ["{month}-{id}", "{id}", ""])
+def test_recurring_payments_are_learned_once_by_the_advice(trainer, order, id_format):
+    """The id is that of a transaction, that of an account, or empty."""
+    january, february = (
+        [row | {"id": id_format.format(month=month, **row), "month": month} for row in rows]
+        for month, rows in [("january", ROWS[:400]), ("february", ROWS[20:420][::order])]
+    )
+    trainer.train_rows(january)
+    error = trainer.get_refusal_of_rows(february)
+    trainer.train_rows(select_advised_rows(february, error))
+    if re.search(UNCLASSIFIED_LINES, error):
+        trainer.train_rows(
+            select_advised_rows(february, error, UNCLASSIFIED_LINES), producer_id="new"
+        )
+    assert trainer.count_applied_rows() == 800
+    assert "repeat rows" not in error
+
+
+def test_ids_that_only_the_later_file_has_are_not_ignored(trainer):
+    trainer.train_rows([row | {"id": ""} for row in ROWS])
+    assert "columns that are not fields" in trainer.get_refusal_of_rows(ROWS)
+
+
+def make_float16_frame():
+    import pandas as pd
+
+    frame = pd.DataFrame(ROWS)
+    return frame.assign(amount=(frame["amount"] / 100).astype("float16"))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_float16_table_is_learned_once_in_both_formats(trainer, order):
+    frame = make_float16_frame()
+    paths = [trainer.path, trainer.path.with_suffix(".jsonl")]
+    frame.to_csv(paths[0], index=False)
+    frame.to_json(paths[1], orient="records", lines=True)
+    first_path, second_path = paths[::order]
+    trainer.train_file(first_path)
+    assert "train line" not in trainer.get_refusal(second_path)
+
+
+@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="the amounts differ")
+def test_a_grown_float16_table_is_learned_once(trainer):
+    frame = make_float16_frame().drop(columns="id")
+    frame[:1000].to_csv(trainer.path, index=False)
+    trainer.train_file(trainer.path)
+    frame.to_json(trainer.path.with_suffix(".jsonl"), orient="records", lines=True)
+    trainer.train_file(trainer.path.with_suffix(".jsonl"), check=False)
+    check_row_count(trainer.count_applied_rows(), len(ROWS))

@@ -62,6 +62,7 @@ struct FilePart {
   RowInterval rows;
   bool is_shuffled = false;
   ProducerDescription producer;
+  uint64_t previous_part_tag = 0;  // Set only for an appended part that this run starts.
 };
 
 std::string FormatDerivedId(Hash128 hash);

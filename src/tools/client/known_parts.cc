@@ -36,11 +36,19 @@ StatusOr<Match> ComparePart(RowSpool& spool, bool has_windows, FilePart& part) {
     return rows.begin > 0 || rows.size() == 1 || is_same_start ? Match::kSameStart
                                                                : Match::kUnrelated;
   }
-  if (own.other_columns.value_count == 0 || stored->other_columns.value_count == 0 ||
-      own.other_columns.values == stored->other_columns.values) {
-    return Match::kSameRows;
+  // A copy may lack all other columns, and only CSV has the unnamed index of pandas.
+  const OtherColumnHashes& own_columns = own.other_columns;
+  const OtherColumnHashes& stored_columns = stored->other_columns;
+  const bool has_other_values =
+      own_columns.has_values != 0 && own_columns.values != stored_columns.values;
+  const bool has_other_index = own_columns.unnamed_values != 0 &&
+                               stored_columns.unnamed_values != 0 &&
+                               own_columns.unnamed_values != stored_columns.unnamed_values;
+  if (!has_other_values && !has_other_index) return Match::kSameRows;
+  if (rows.end == 1 && spool.row_count() > 1 && has_other_values &&
+      stored_columns.has_values != 0) {
+    return Match::kUnrelated;
   }
-  if (rows.end == 1 && spool.row_count() > 1) return Match::kUnrelated;
   ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines({rows}));
   ASSIGN_OR_RETURN(const std::string prefix_lines, spool.FormatLines({{0, rows.end}}));
   return MakeError(

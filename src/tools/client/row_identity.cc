@@ -46,6 +46,16 @@ double CoarsenNumber(double value) {
   return is_exact || !FitsFloat32(value) ? value : static_cast<float>(value);
 }
 
+// Returns nullopt if `value` overflows.
+std::optional<double> RoundToFloat16(double value) {
+  constexpr double kMinOverflow = 65'520;
+  constexpr double kMinNormal = 0x1p-14;
+  constexpr int kFractionBits = 10;
+  if (std::abs(value) >= kMinOverflow) return std::nullopt;
+  const int exponent = std::ilogb(std::max(std::abs(value), kMinNormal)) - kFractionBits;
+  return std::ldexp(std::nearbyint(std::ldexp(value, -exponent)), exponent) + 0.0;
+}
+
 std::optional<int64_t> ParseIsoMilliseconds(std::string_view text) {
   constexpr size_t kDateSize = 10;
   if (text.size() < kDateSize || text[4] != '-') return std::nullopt;
@@ -76,6 +86,8 @@ std::optional<int64_t> ParseDurationMilliseconds(std::string_view text) {
 // The bytes that the two RowHashes hash.
 class RowBytes {
  public:
+  explicit RowBytes(bool rounds_to_float16) : rounds_to_float16_(rounds_to_float16) {}
+
   void AppendText(std::string_view text) {
     for (std::string& bytes : bytes_) {
       AppendVarint(bytes, text.size() + 1);
@@ -86,9 +98,13 @@ class RowBytes {
   void AppendNumber(std::string_view text) {
     const std::optional<double> number = api::ParseFiniteNumber(text);
     if (!number) return AppendText(text);
+    for (std::string& bytes : bytes_) AppendVarint(bytes, 0);
+    if (const auto rounded = rounds_to_float16_ ? RoundToFloat16(*number) : std::nullopt) {
+      for (std::string& bytes : bytes_) AppendValue(bytes, *rounded);
+      return;
+    }
     const double as_float64 = CoarsenNumber(*number);
     const double restored = RestoreFloat32(*number);
-    for (std::string& bytes : bytes_) AppendVarint(bytes, 0);
     AppendValue(bytes_[0], restored == *number ? as_float64 : CoarsenNumber(restored));
     AppendValue(bytes_[1], as_float64);
   }
@@ -96,6 +112,7 @@ class RowBytes {
   RowHashes ComputeHashes() const { return {HashBytes(bytes_[0]), HashBytes(bytes_[1])}; }
 
  private:
+  bool rounds_to_float16_;
   std::array<std::string, 2> bytes_;
 };
 
@@ -117,9 +134,10 @@ std::string CanonicalizeOtherCell(std::string_view text, bool has_decimal_comma)
   return fmt::to_string(may_be_id ? *number : CoarsenNumber(RestoreFloat32(*number)));
 }
 
-RowHashes HashRowWithLabel(const TableRow& row, bool label, const TableOptions& options) {
+RowHashes HashRowWithLabel(const TableRow& row, bool label, const TableOptions& options,
+                           bool rounds_to_float16 = false) {
   const size_t categorical_count = options.features.categorical.size();
-  RowBytes bytes;
+  RowBytes bytes(rounds_to_float16);
   std::string buffer;
   bytes.AppendText(label ? "1" : "0");
   for (size_t index = 0; index < row.values.size(); ++index) {
@@ -172,6 +190,10 @@ uint64_t HashFields(const TableRow& row, const TableOptions& options) {
   return HashRowWithLabel(row, /*label=*/false, options).as_float32;
 }
 
+uint64_t HashRowAsFloat16(const TableRow& row, const TableOptions& options) {
+  return HashRowWithLabel(row, row.label, options, /*rounds_to_float16=*/true).as_float32;
+}
+
 uint64_t HashCellValue(uint64_t name_hash, std::string_view canonical_text) {
   return HashBytes(canonical_text, name_hash);
 }
@@ -183,7 +205,7 @@ OtherColumnHasher::ValueHashes OtherColumnHasher::AddRow(const TableRow& row,
   const auto add_cell = [&](std::string_view name, std::string_view text) {
     // pandas writes an infinity to JSON as null.
     if (IsAbsentCell(text) || text == "inf" || text == "-inf") return;
-    ++hashes_.value_count;
+    hashes_.has_values = 1;
     const uint64_t name_hash = HashBytes(NormalizeText(name));
     cells_.push_back({name_hash, HashCellValue(name_hash, CanonicalizeOtherCell(
                                                               text, options.has_decimal_comma))});
@@ -195,11 +217,12 @@ OtherColumnHasher::ValueHashes OtherColumnHasher::AddRow(const TableRow& row,
   // A column without a name is the index that pandas writes to CSV only, so it must not change the
   // hash of other values.
   for (const auto& [name, text] : row.other_cells) {
-    if (!name.empty() || !cells_.empty()) continue;
+    if (!name.empty() || IsAbsentCell(text)) continue;
+    const std::string canonical_text = CanonicalizeOtherCell(text, options.has_decimal_comma);
+    unnamed_hash_ = HashBytes(canonical_text, unnamed_hash_);
+    hashes_.unnamed_values = static_cast<uint32_t>(unnamed_hash_) | 1;
     // The canonical form of a time or a duration is a number too.
-    if (!api::ParseFiniteNumber(CanonicalizeOtherCell(text, options.has_decimal_comma))) {
-      add_cell(name, text);
-    }
+    if (cells_.empty() && !api::ParseFiniteNumber(canonical_text)) add_cell(name, text);
   }
   const uint64_t top_level_sum = sum;
   for (const auto& [path, text] : row.nested_cells) add_cell(path, text);

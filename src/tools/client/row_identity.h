@@ -32,10 +32,15 @@ RowHashes HashRow(const TableRow& row, const TableOptions& options);
 // Like RowHashes::as_float32, but the same for both labels.
 uint64_t HashFields(const TableRow& row, const TableOptions& options);
 
+// Like HashRow, with numbers rounded to float16. pandas writes the float16 value 0.1 as 0.1 to CSV,
+// and as 0.0999755859 to JSON. Different amounts can have the same hash.
+uint64_t HashRowAsFloat16(const TableRow& row, const TableOptions& options);
+
 // Of the columns that are neither fields nor the label, such as transaction ids.
 struct OtherColumnHashes {
-  uint64_t value_count = 0;
-  uint64_t values = 0;  // The hash of each value with its column's name.
+  uint32_t has_values = 0;
+  uint32_t unnamed_values = 0;  // Of the columns without a name; 0 if they have no value.
+  uint64_t values = 0;          // The hash of each value with its column's name.
 };
 
 struct CellHash {
@@ -63,6 +68,7 @@ class OtherColumnHasher {
 
  private:
   OtherColumnHashes hashes_;
+  uint64_t unnamed_hash_ = 0;
   std::vector<CellHash> cells_;
 };
 

@@ -30,11 +30,23 @@ uint32_t HashProducerId(std::string_view producer_id) {
 // A part's first batch stores it, so it expires no later than the part's other keys.
 uint64_t ComputePartKey(const std::string& producer_id) { return HashBytes("part " + producer_id); }
 
+// In a file without ids, the first batch of the part after the one with `tag` stores it.
+uint64_t ComputeSuccessorKey(uint64_t tag) { return HashBytes("successor", tag); }
+
 // The levels of all row counts fit one query.
 constexpr int kProgressLevelsPerBit = 7;
 
-// In a file without ids, each batch stores it for the level of its end offset in the part, which is
-// logarithmic.
+// `row_number` counts the rows of a part from 1, in its send order.
+uint64_t ComputeProgressLevel(uint64_t row_number) {
+  return static_cast<uint64_t>(kProgressLevelsPerBit * std::log2(row_number));
+}
+
+uint64_t ComputeFirstRowNumber(uint64_t level) {
+  return static_cast<uint64_t>(
+      std::ceil(std::exp2(static_cast<double>(level) / kProgressLevelsPerBit)));
+}
+
+// In a file without ids, a part of several batches stores it with each row of `level`.
 uint64_t ComputeProgressKey(uint64_t tag, uint64_t level) {
   return HashBytes(ViewBytes(std::array{tag, level}), HashBytes("progress level"));
 }
@@ -206,8 +218,8 @@ std::vector<TaggedRow> RemoveRowsWithoutIds(const RowSpool& spool, std::vector<T
 
 using PartRowCounts = absl::flat_hash_map<uint64_t, uint64_t>;  // By tag.
 
-// Returns the row counts of the parts of `rows`. For an interrupted part with progress keys and
-// enough of `rows` to matter, it is at most 11% above the count of its applied rows.
+// Returns the row counts of the parts of `rows`. For a part with progress keys and enough of `rows`
+// to matter, it omits the levels whose rows are all unsent, undone or expired.
 StatusOr<PartRowCounts> FetchPartRowCounts(BlockingClient& client,
                                            std::span<const TaggedRow> rows) {
   PartRowCounts row_counts;
@@ -219,12 +231,13 @@ StatusOr<PartRowCounts> FetchPartRowCounts(BlockingClient& client,
     std::array<uint64_t, kProgressLevelsPerBit * kRowCountBits + 1> keys{};
     for (size_t index = 0; index < keys.size(); ++index)
       keys[index] = ComputeProgressKey(row.tag, index);
-    ASSIGN_OR_RETURN(std::vector<uint64_t> tags, FetchTags(client, keys));
-    while (!tags.empty() && tags.back() == 0) tags.pop_back();
-    if (tags.empty()) continue;
-    const double max_row_count =
-        std::exp2(static_cast<double>(tags.size()) / kProgressLevelsPerBit);
-    row_count = std::min(row_count, static_cast<uint64_t>(max_row_count));
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> tags, FetchTags(client, keys));
+    uint64_t max_row_count = 0;
+    for (size_t level = 0; level < tags.size(); ++level) {
+      if (tags[level] == 0) continue;
+      max_row_count += ComputeFirstRowNumber(level + 1) - ComputeFirstRowNumber(level);
+    }
+    if (max_row_count > 0) row_count = std::min(row_count, max_row_count);
   }
   return row_counts;
 }
@@ -315,6 +328,17 @@ StatusOr<bool> HasAllRowKeys(BlockingClient& client, const std::string& producer
   return tags.front() != 0;
 }
 
+StatusOr<std::vector<uint64_t>> FetchSuccessorTags(BlockingClient& client, uint64_t tag) {
+  std::vector<uint64_t> successor_tags;
+  while (true) {
+    ASSIGN_OR_RETURN(const auto tags, FetchTags(client, std::array{ComputeSuccessorKey(tag)}));
+    tag = tags.front();
+    // Two parts of one file can have the same tag, which would form a cycle.
+    if (tag == 0 || std::ranges::count(successor_tags, tag) > 0) return successor_tags;
+    successor_tags.push_back(tag);
+  }
+}
+
 std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
                                             std::span<const uint64_t> row_indices,
                                             uint64_t end_offset, bool is_first_batch,
@@ -328,6 +352,16 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
     if (spool_.HasIdValue(index)) add_key(spool_.row_keys()[index].columns);
   }
   const size_t unique_key_count = searched_version && spool_.has_row_ids() ? keys.size() : 0;
+  if (is_first_batch) add_key(ComputePartKey(part.producer_id));
+  const uint64_t tag = ComputePartTag(part.producer_id, part.rows.size());
+  if (!spool_.has_row_ids() && is_first_batch && part.previous_part_tag != 0) {
+    add_key(ComputeSuccessorKey(part.previous_part_tag));
+  }
+  if (!spool_.has_row_ids() && row_indices.size() < part.rows.size()) {
+    for (uint64_t offset = end_offset - row_indices.size(); offset < end_offset; ++offset) {
+      add_key(ComputeProgressKey(tag, ComputeProgressLevel(offset + 1)));
+    }
+  }
   for (const uint64_t index : row_indices) {
     const RowSpool::RowKeys& row_keys = spool_.row_keys()[index];
     add_key(row_keys.columns);
@@ -339,16 +373,8 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
     if (spool_.has_row_ids()) add_partial_key(row_keys.id_columns);
     add_key(anchors_.window_hashes()[index]);
   }
-  if (is_first_batch) {
-    // At the limit, the last key is that of a window, whose rows adjacent windows cover too.
-    if (keys.size() == runtime::kMaxRowKeysPerRow * row_indices.size()) keys.pop_back();
-    add_key(ComputePartKey(part.producer_id));
-  }
-  const uint64_t tag = ComputePartTag(part.producer_id, part.rows.size());
-  if (!spool_.has_row_ids()) {
-    add_key(ComputeProgressKey(
-        tag, static_cast<uint64_t>(kProgressLevelsPerBit * std::log2(end_offset))));
-  }
+  // At most one key exceeds the limit: that of a window, whose rows adjacent windows cover too.
+  if (keys.size() > runtime::kMaxRowKeysPerRow * row_indices.size()) keys.pop_back();
   return fmt::format(
       R"("row_keys":"{}","row_tag":"{}","unique_key_count":{},"unique_after_version":{})",
       api::FormatHexIntegers(keys), api::FormatHexIntegers(std::array{tag}), unique_key_count,
@@ -356,17 +382,17 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
 }
 
 StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<RowInterval> rows,
-                                            std::span<const std::string> own_producer_ids,
-                                            uint64_t excluded_tag) const {
+                                            const RowSearch& search) const {
   rows = MergeIntervals(std::move(rows));
-  OwnParts own_parts{.excluded_tag = excluded_tag};
-  for (const std::string& id : own_producer_ids)
-    own_parts.producer_id_hashes.insert(HashProducerId(id));
+  OwnParts own_parts{.excluded_tag = search.excluded_tag};
+  for (const uint64_t tag : search.own_tags)
+    own_parts.producer_id_hashes.insert(tag >> kRowCountBits);
   const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();
   // A tag names only the oldest part with a key, so an own part's tag can hide another file's row.
   ASSIGN_OR_RETURN(auto field_matches,
-                   SelectStoredRows(client, rows, OwnParts{.excluded_tag = excluded_tag},
+                   SelectStoredRows(client, rows, OwnParts{.excluded_tag = search.excluded_tag},
                                     [&](uint64_t index) { return keys[index].fields; }));
+  std::erase_if(field_matches, [&](const TaggedRow& row) { return row.tag == search.newest_tag; });
   if (field_matches.empty()) return RowMatches{.absent_rows = std::move(rows)};
   const std::vector<RowInterval> candidates = ListIntervals(field_matches);
   std::erase_if(field_matches, [&](const TaggedRow& row) {
@@ -384,6 +410,7 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
       const auto id_matches,
       SelectIdMatches(client, spool_, SubtractIntervals(candidates, ListIntervals(column_matches)),
                       own_parts));
+  matches.equal_rows = ListIntervals(column_matches);
   SharedRows shared = {column_matches, RemoveRowsWithoutIds(spool_, column_matches)};
   if (!spool_.has_row_ids()) {
     ASSIGN_OR_RETURN(shared, ClassifyEqualRows(client, spool_, &RowSpool::RowKeys::columns,
@@ -453,10 +480,12 @@ void FileRowKeys::MatchOwnRows(uint64_t first_row_index, RowMatches& matches) co
   repeats = SubtractIntervals(std::move(repeats), {{0, first_row_index}});
   std::vector<TaggedRow> id_matches;
   std::vector<RowInterval> unconfirmed_rows;
+  const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();
+  const auto column_matches =
+      select_equal_rows([&](uint64_t index) { return keys[index].columns; });
+  std::ranges::copy(ListIntervals(column_matches), std::back_inserter(matches.equal_rows));
+  matches.equal_rows = MergeIntervals(std::move(matches.equal_rows));
   if (spool_.PrefixHasRowIds(first_row_index)) {
-    const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();
-    const auto column_matches =
-        select_equal_rows([&](uint64_t index) { return keys[index].columns; });
     const RankedColumns ranked = spool_.RankColumns(first_row_index);
     const size_t count = ranked.id_column_count;
     const bool restarts_row_numbers =

@@ -26,13 +26,26 @@ struct RowMatches {
   // The `uncertain_rows` that do refuse the file: they equal an earlier row in fields and in
   // columns that look like ids, and differ in others, which may be part of the id or metadata.
   std::vector<RowInterval> ambiguous_rows;
+  // Equal to an earlier row in every column but the label. Other repeats may be new events.
+  std::vector<RowInterval> equal_rows;
   std::set<uint64_t> repeated_part_tags;  // Of the parts that have `repeated_rows`.
+};
+
+// Selects the stored rows that FileRowKeys::MatchRows compares.
+struct RowSearch {
+  // These parts are not compared, but their keys hide the same keys of later batches.
+  std::vector<uint64_t> own_tags;
+  uint64_t excluded_tag = 0;  // The keys of this own part hide none.
+  uint64_t newest_tag = 0;    // A row counts as absent if this own part sent its fields first.
 };
 
 uint64_t ComputePartTag(const std::string& producer_id, uint64_t row_count);
 
 // Whether the cluster still has the keys of all applied batches of a part.
 StatusOr<bool> HasAllRowKeys(BlockingClient& client, const std::string& producer_id);
+
+// Returns the tags of the consecutive parts that follow the one with `tag` in a file without ids.
+StatusOr<std::vector<uint64_t>> FetchSuccessorTags(BlockingClient& client, uint64_t tag);
 
 // Immutable, and so thread-safe. The constructor's arguments must outlive it.
 class FileRowKeys {
@@ -47,11 +60,8 @@ class FileRowKeys {
                                  uint64_t end_offset, bool is_first_batch,
                                  std::optional<uint64_t> searched_version) const;
 
-  // Compares `rows` with those of all parts except `own_producer_ids`. The keys of those hide the
-  // same keys of later batches, unless they have `excluded_tag`.
   StatusOr<RowMatches> MatchRows(BlockingClient& client, std::vector<RowInterval> rows,
-                                 std::span<const std::string> own_producer_ids,
-                                 uint64_t excluded_tag) const;
+                                 const RowSearch& search) const;
 
   // Adds the rows from `first_row_index` on that repeat rows before it. That needs no stored key.
   void MatchOwnRows(uint64_t first_row_index, RowMatches& matches) const;

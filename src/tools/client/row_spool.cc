@@ -7,6 +7,7 @@
 #include <cmath>
 #include <cstdlib>
 #include <cstring>
+#include <set>
 
 #include "api/http/json_text.h"
 #include "base/bytes.h"
@@ -105,6 +106,27 @@ TimestampHashes HashTimestamps(const TableRow& row, const model::FeatureSettings
   return hashes;
 }
 
+// Computes RowSpool::float16_hash.
+class Float16Hasher {
+ public:
+  void AddRow(const TableRow& row, const TableOptions& options) {
+    if (options.features.numeric.empty()) return;
+    const uint64_t row_hash = HashRowAsFloat16(row, options);
+    hash_ = ExtendHash(hash_, row_hash);
+    if (distinct_hashes_.size() < kMinDistinctCount) distinct_hashes_.insert(row_hash);
+  }
+
+  std::optional<uint64_t> GetHash() const {
+    return distinct_hashes_.size() < kMinDistinctCount ? std::nullopt : std::optional(hash_);
+  }
+
+ private:
+  static constexpr size_t kMinDistinctCount = 8;
+
+  uint64_t hash_ = 0;
+  std::set<uint64_t> distinct_hashes_;
+};
+
 }  // namespace
 
 StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
@@ -116,6 +138,7 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
   if (file == nullptr || spool.prefix_file_ == nullptr) return MakeFileError();
   Prefix prefix;
   OtherColumnHasher other_columns;
+  Float16Hasher float16_hasher;
   std::vector<uint64_t> other_value_hashes;
   std::vector<uint64_t> time_hashes;
   std::vector<uint64_t> id_hashes;
@@ -151,10 +174,12 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
       return MakeFileError();
     }
     spool.row_hashes_.push_back(hashes.as_float32);
+    float16_hasher.AddRow(reader.table_row(), spool.options_);
     spool.positive_count_ += row.label ? 1 : 0;
     spool.max_json_size_ = std::max(spool.max_json_size_, row.json.size());
     spool.may_be_truncated_ = reader.table_row().may_be_truncated;
   }
+  spool.float16_hash_ = float16_hasher.GetHash();
   spool.id_column_finder_.FinishInput();
   spool.ranked_columns_ = spool.RankColumns(spool.row_count());
   for (size_t index = 0; index < spool.row_count(); ++index) {

@@ -36,6 +36,47 @@ std::optional<std::string> ExplainMissingRows(const FilePart& part) {
       name, part.rows.size());
 }
 
+// Returns those of `repeated_rows` that may be new events: they have a value in a column that is no
+// field, and no stored row equals them in all columns.
+std::vector<RowInterval> SelectUnconfirmedRows(const RowSpool& spool,
+                                               const std::vector<RowInterval>& repeated_rows,
+                                               const RowMatches& matches) {
+  std::vector<RowInterval> rows;
+  for (const RowInterval& interval : SubtractIntervals(repeated_rows, matches.equal_rows)) {
+    for (uint64_t index = interval.begin; index < interval.end; ++index) {
+      const RowSpool::RowKeys& keys = spool.row_keys()[index];
+      if (keys.columns != keys.fields) rows.push_back({index, index + 1});
+    }
+  }
+  return MergeIntervals(std::move(rows));
+}
+
+std::string AdviseUnclassifiedRows() {
+  return fmt::format(
+      "Copy those that are new events, if any, to a separate file, and train it with a new "
+      "--producer-id that does not start with \"{}\"",
+      kRemainderIdPrefix);
+}
+
+// Returns the lines of the confirmed `repeated_rows` with `cause`, and advice for the others.
+StatusOr<std::string> DescribeRepeatedRows(RowSpool& spool,
+                                           const std::vector<RowInterval>& repeated_rows,
+                                           const std::vector<RowInterval>& unconfirmed_rows,
+                                           std::string_view cause) {
+  const auto confirmed_rows = SubtractIntervals(repeated_rows, unconfirmed_rows);
+  std::string text;
+  if (!confirmed_rows.empty()) {
+    ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(confirmed_rows));
+    text = fmt::format("{} {}", lines, cause);
+  }
+  if (unconfirmed_rows.empty()) return text;
+  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(unconfirmed_rows));
+  return fmt::format(
+      "{}{}{} cannot be classified: they resemble rows that an earlier run sent, but no stored row "
+      "equals them in all columns, such as an id or a date. {}",
+      text, text.empty() ? "" : ", and ", lines, AdviseUnclassifiedRows());
+}
+
 // `covered_rows` are `repeated_rows` and those that may be repeated.
 StatusOr<std::optional<std::string>> AdviseSeparateFile(
     RowSpool& spool, const std::vector<RowInterval>& rows,
@@ -59,12 +100,18 @@ StatusOr<std::optional<std::string>> AdviseSeparateFile(
   return advice.empty() ? std::nullopt : std::optional(advice + ".");
 }
 
+// Whether a row of `overlap` without a stored key is certainly not in the model.
+StatusOr<bool> HasComparableRowKeys(BlockingClient& client, const Overlap& overlap) {
+  if (overlap.has_rounded_numbers) return false;
+  return HasAllRowKeys(client, overlap.producer_id);
+}
+
 // Anchors give only estimates. Appends those of `overlap`, a complete part, that `matches` does not
 // refute.
 Status AppendEstimatedRows(BlockingClient& client, RowInterval new_rows, const Overlap& overlap,
                            const RowMatches& matches, std::vector<RowInterval>& repeated_rows,
                            std::vector<RowInterval>& covered_rows) {
-  ASSIGN_OR_RETURN(bool has_all_keys, HasAllRowKeys(client, overlap.producer_id));
+  ASSIGN_OR_RETURN(bool has_all_keys, HasComparableRowKeys(client, overlap));
   std::vector<RowInterval> estimate = overlap.uncertain_rows;
   estimate.push_back(overlap.rows);
   // An anchor that ignores the order may also stand for the parts before its own.
@@ -119,7 +166,7 @@ StatusOr<SentRows> ClassifySentRows(BlockingClient& client, RowInterval new_rows
         AppendEstimatedRows(client, new_rows, overlap, matches, sent.repeated, sent.covered));
     if (!explanation || is_in_model) continue;
     if (!sent.incomplete_part_advice) sent.incomplete_part_advice = std::move(explanation);
-    ASSIGN_OR_RETURN(const bool has_all_keys, HasAllRowKeys(client, part.producer_id));
+    ASSIGN_OR_RETURN(const bool has_all_keys, HasComparableRowKeys(client, overlap));
     sent.can_list_missing_rows &= has_all_keys;
   }
   return sent;
@@ -249,6 +296,7 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
   const RowInterval new_rows = {known.GetEndRowIndex(), spool.row_count()};
   std::string cause = "repeat rows that an earlier run sent, perhaps with changes";
   RowInterval later_part_rows;
+  bool shares_only_first_row = false;
   if (const std::optional<FilePart>& part = known.different_part;
       part && std::ranges::count(overlaps, part->producer_id, &Overlap::producer_id) == 0) {
     const uint64_t end = std::min(part->rows.end, new_rows.end);
@@ -257,6 +305,7 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
     if (part->producer.is_used() && !PartMetadata::Parse(part->producer.metadata)) {
       later_part_rows = {end, new_rows.end};
       if (new_rows.begin == 0 && overlaps.size() == 1 && matches.repeated_rows.empty()) {
+        shares_only_first_row = true;
         cause =
             "start with the same row as a file of an earlier release, which stored too little to "
             "compare the other rows. If the files are unrelated, give a new --producer-id. "
@@ -278,11 +327,17 @@ Status CheckOverlaps(BlockingClient& client, RowSpool& spool, const KnownParts& 
     repeated_rows = {new_rows};
     cause = "include rows that an earlier run sent in another order";
   }
-  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(repeated_rows));
+  std::vector<RowInterval> unconfirmed_rows;
+  if (!shares_only_first_row)
+    unconfirmed_rows = SelectUnconfirmedRows(spool, sent.repeated, matches);
+  ASSIGN_OR_RETURN(std::string text,
+                   DescribeRepeatedRows(spool, repeated_rows, unconfirmed_rows, cause));
+  text += '.';
+  if (advice || unconfirmed_rows.empty()) {
+    text += " " + advice.value_or("Train any rows that it lacked as a separate file.");
+  }
   return MakeError(StatusCode::kAlreadyExists,
-                   "{} {}. {} To apply every row of the file regardless, give a new --producer-id",
-                   lines, cause,
-                   advice.value_or("Train any rows that it lacked as a separate file."));
+                   "{} To apply every row of the file regardless, give a new --producer-id", text);
 }
 
 Status CheckResumedRows(RowSpool& spool, const KnownParts& known,
@@ -292,12 +347,15 @@ Status CheckResumedRows(RowSpool& spool, const KnownParts& known,
   std::ranges::copy(matches.uncertain_rows, std::back_inserter(covered_rows));
   ASSIGN_OR_RETURN(const auto advice,
                    AdviseSeparateFile(spool, unsent_rows, matches.repeated_rows, covered_rows));
-  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(matches.repeated_rows));
-  return MakeError(StatusCode::kAlreadyExists,
-                   "{}, because {} repeat rows that the run of another file sent. {}",
+  ASSIGN_OR_RETURN(
+      const std::string cause,
+      DescribeRepeatedRows(spool, matches.repeated_rows,
+                           SelectUnconfirmedRows(spool, matches.repeated_rows, matches),
+                           "repeat rows that the run of another file sent"));
+  return MakeError(StatusCode::kAlreadyExists, "{}, because {}. {}",
                    IsRemainder(known) ? "this remainder is outdated"
                                       : "the interrupted run of this file cannot be completed",
-                   lines,
+                   cause,
                    advice
                        ? *advice + " Give that file a new --producer-id" + AdviseRemainderId(known)
                        : "The model has all other rows");
@@ -322,9 +380,29 @@ Status CheckAmbiguousRows(RowSpool& spool, const KnownParts& known,
       StatusCode::kAlreadyExists,
       "{} cannot be classified: earlier rows differ from them only within JSON objects or arrays, "
       "or in columns that are not unique, such as a date. Those values may be part of an id, or "
-      "metadata. Copy those that are new events, if any, to a separate "
-      "file, and train it with a new --producer-id that does not start with \"{}\". {}",
-      lines, kRemainderIdPrefix, advice);
+      "metadata. {}. {}",
+      lines, AdviseUnclassifiedRows(), advice);
+}
+
+Status CheckAppliedRows(RowSpool& spool, const RowMatches& matches) {
+  auto unconfirmed_rows = SelectUnconfirmedRows(spool, matches.repeated_rows, matches);
+  const auto confirmed_rows = SubtractIntervals(matches.repeated_rows, unconfirmed_rows);
+  if (!confirmed_rows.empty()) {
+    ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(confirmed_rows));
+    return MakeError(StatusCode::kAlreadyExists,
+                     "a concurrent run of another file also sent {}, so the model has those twice. "
+                     "To undo that, roll back to a snapshot from before both runs",
+                     lines);
+  }
+  std::ranges::copy(matches.ambiguous_rows, std::back_inserter(unconfirmed_rows));
+  if (unconfirmed_rows.empty()) return OkStatus();
+  ASSIGN_OR_RETURN(const std::string lines, spool.FormatLines(unconfirmed_rows));
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "a concurrent run of another file sent rows that differ from {} only within JSON "
+      "objects or arrays, or in columns that are not fields. If they are the same "
+      "events, roll back to a snapshot from before both runs",
+      lines);
 }
 
 Status CheckLastLine(RowSpool& spool) {

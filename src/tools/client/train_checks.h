@@ -42,6 +42,9 @@ Status CheckResumedRows(RowSpool& spool, const KnownParts& known,
 Status CheckAmbiguousRows(RowSpool& spool, const KnownParts& known,
                           const std::vector<RowInterval>& unsent_rows, const RowMatches& matches);
 
+// Fails if `matches`, those of applied rows with other files, has a repeated or ambiguous row.
+Status CheckAppliedRows(RowSpool& spool, const RowMatches& matches);
+
 // Fails if the input may end within a value. Row keys cover every column, and not only the fields.
 Status CheckLastLine(RowSpool& spool);
 

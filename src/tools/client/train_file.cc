@@ -23,17 +23,25 @@ uint64_t GetInputSize(const std::string& path) {
   return error || path == "-" ? 0 : size;
 }
 
+// The first tag stands for the next part, whose row count is unknown.
+std::vector<uint64_t> ListPartTags(const KnownParts& known) {
+  std::vector<uint64_t> tags = {ComputePartTag(known.unused_producer_id, /*row_count=*/0)};
+  for (const FilePart& part : known.parts) {
+    tags.push_back(ComputePartTag(part.producer_id, part.rows.size()));
+  }
+  return tags;
+}
+
 class Trainer {
  public:
   Trainer(BlockingClient& client, const ModelDescription& model, const TrainFileOptions& options,
-          RowSpool& spool, std::string_view request_key, uint64_t input_size)
+          RowSpool& spool, std::string_view request_key)
       : client_(client),
         model_(model),
         options_(options),
         spool_(spool),
         request_key_(request_key),
-        input_size_(input_size),
-        anchors_(spool.row_hashes()),
+        anchors_(spool.row_hashes(), spool.float16_hash()),
         row_keys_(spool, anchors_),
         summary_{.row_count = spool.row_count(), .positive_count = spool.positive_count()},
         sender_(client, spool, row_keys_, options, request_key, summary_) {}
@@ -62,12 +70,12 @@ class Trainer {
     if (!options_.assumes_no_rollback) RETURN_IF_ERROR(CheckRollbacksAreRecorded(spool_, known_));
     RETURN_IF_ERROR(ReportUncomparedColumns());
     const std::vector<RowInterval> unsent_rows = ListUnsentRows();
-    if (IsRemainder(known_)) {
-      ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(known_, unsent_rows));
-      RETURN_IF_ERROR(CheckResumedRows(spool_, known_, unsent_rows, matches));
-    } else if (!known_.name && !unsent_rows.empty() &&
-               unsent_rows[0].begin < known_.GetEndRowIndex()) {
-      RETURN_IF_ERROR(CheckInterruptedParts(unsent_rows));
+    if (Status refusal = CheckUnsentRows(unsent_rows); !refusal.ok()) {
+      // The advice leads to another file, whose run cannot report this one's duplicates.
+      if (!absl::IsAlreadyExists(refusal)) return refusal;
+      RETURN_IF_ERROR(AddContext(CheckConcurrentRuns(unsent_rows),
+                                 fmt::format("{}. Among the applied rows", GetMessage(refusal))));
+      return refusal;
     }
     for (int conflict_count = 0; known_.GetEndRowIndex() < spool_.row_count();) {
       RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
@@ -86,7 +94,11 @@ class Trainer {
     }
     RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
     RETURN_IF_ERROR(sender_.CheckRefusedBatches(AdviseRemainderId(known_)));
-    if (compares_row_keys) RETURN_IF_ERROR(CheckConcurrentRuns(unsent_rows));
+    const Status status = compares_row_keys ? CheckConcurrentRuns(unsent_rows) : OkStatus();
+    if (absl::IsAlreadyExists(status)) {
+      return MakeError(status.code(), "all rows are applied, but {}", GetMessage(status));
+    }
+    RETURN_IF_ERROR(status);
     summary_.producer_id = known_.name.value_or(known_.parts.back().producer_id);
     return std::move(summary_);
   }
@@ -100,11 +112,9 @@ class Trainer {
     return SubtractIntervals({{0, spool_.row_count()}}, std::move(applied_rows));
   }
 
-  StatusOr<RowMatches> MatchRowsOfOtherFiles(const KnownParts& known, std::vector<RowInterval> rows,
-                                             uint64_t excluded_tag = 0) {
-    std::vector<std::string> own_producer_ids = {known.unused_producer_id};
-    for (const FilePart& part : known.parts) own_producer_ids.push_back(part.producer_id);
-    return row_keys_.MatchRows(client_, std::move(rows), own_producer_ids, excluded_tag);
+  StatusOr<RowMatches> MatchRowsOfOtherFiles(const KnownParts& known,
+                                             std::vector<RowInterval> rows) {
+    return row_keys_.MatchRows(client_, std::move(rows), {.own_tags = ListPartTags(known)});
   }
 
   // Compares the rows after `known` with those of all earlier runs.
@@ -113,6 +123,16 @@ class Trainer {
                      MatchRowsOfOtherFiles(known, {{known.GetEndRowIndex(), spool_.row_count()}}));
     if (!known.name || IsRemainder(known)) row_keys_.MatchOwnRows(known.GetEndRowIndex(), matches);
     return matches;
+  }
+
+  Status CheckUnsentRows(const std::vector<RowInterval>& unsent_rows) {
+    if (IsRemainder(known_)) {
+      ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(known_, unsent_rows));
+      return CheckResumedRows(spool_, known_, unsent_rows, matches);
+    }
+    const bool is_interrupted =
+        !unsent_rows.empty() && unsent_rows[0].begin < known_.GetEndRowIndex();
+    return is_interrupted && !known_.name ? CheckInterruptedParts(unsent_rows) : OkStatus();
   }
 
   // The rows that an interrupted run has not sent have no keys, so another file may have had them.
@@ -124,33 +144,59 @@ class Trainer {
     ASSIGN_OR_RETURN(const RowMatches new_matches, MatchNewRows(known_));
     std::ranges::copy(new_matches.repeated_rows, std::back_inserter(matches.repeated_rows));
     std::ranges::copy(new_matches.uncertain_rows, std::back_inserter(matches.uncertain_rows));
+    std::ranges::copy(new_matches.equal_rows, std::back_inserter(matches.equal_rows));
     return CheckResumedRows(spool_, known_, unsent_rows, matches);
   }
 
   // Concurrent runs exclude each other only if their overlap has an anchor, or its rows have ids.
-  Status CheckConcurrentRuns(const std::vector<RowInterval>& sent_rows) {
-    const FilePart& part = known_.parts.back();
-    // The search must not reach the keys of a later part of this file, which known_ lacks.
-    const bool excludes_own_tag =
-        !spool_.has_row_ids() && GetInputSize(options_.path) <= input_size_;
-    const uint64_t tag = !excludes_own_tag ? 0 : ComputePartTag(part.producer_id, part.rows.size());
-    ASSIGN_OR_RETURN(const RowMatches matches, MatchRowsOfOtherFiles(known_, sent_rows, tag));
-    if (matches.repeated_rows.empty()) {
-      if (matches.ambiguous_rows.empty()) return OkStatus();
-      ASSIGN_OR_RETURN(const std::string lines, spool_.FormatLines(matches.ambiguous_rows));
-      return MakeError(StatusCode::kAlreadyExists,
-                       "all rows are applied, but a concurrent run of another file sent rows that "
-                       "differ from {} only within JSON objects or arrays, or in columns that are "
-                       "not unique. If they are the same "
-                       "events, roll back to a snapshot from before both runs",
-                       lines);
+  // An earlier run may have been killed before this check, so it covers whole parts. `unsent_rows`
+  // are those at the start of this run.
+  Status CheckConcurrentRuns(const std::vector<RowInterval>& unsent_rows) {
+    const std::vector<uint64_t> own_tags = ListPartTags(known_);
+    for (const FilePart& part : known_.parts) {
+      const bool was_complete =
+          CountRows(SubtractIntervals({part.rows}, unsent_rows)) == part.rows.size();
+      RowSearch search = {.own_tags = own_tags};
+      const uint64_t tag = ComputePartTag(part.producer_id, part.rows.size());
+      if (was_complete) {
+        ASSIGN_OR_RETURN(const bool can_repeat_search, CanRepeatSearch(part));
+        if (!can_repeat_search) continue;
+        search.newest_tag = tag;
+      } else if (!spool_.has_row_ids()) {
+        search.excluded_tag = tag;
+      }
+      ASSIGN_OR_RETURN(const RowMatches matches, MatchAppliedRows(part, std::move(search)));
+      RETURN_IF_ERROR(CheckAppliedRows(spool_, matches));
     }
-    ASSIGN_OR_RETURN(const std::string lines, spool_.FormatLines(matches.repeated_rows));
-    return MakeError(StatusCode::kAlreadyExists,
-                     "all rows are applied, but a concurrent run of another file also sent {}, so "
-                     "the model has those twice. To undo that, roll back to a snapshot from before "
-                     "both runs",
-                     lines);
+    return OkStatus();
+  }
+
+  // Whether a search for the rows of `part`, which is complete, can differ from the one before its
+  // first batch only by the rows of concurrent runs.
+  StatusOr<bool> CanRepeatSearch(const FilePart& part) {
+    // Appended rows and removed columns change the rules and their limits.
+    const std::optional<PartMetadata> stored = PartMetadata::Parse(part.producer.metadata);
+    if (!stored || part.rows.end < spool_.row_count()) return false;
+    ASSIGN_OR_RETURN(const RowSpool::Prefix prefix, spool_.ReadPrefix(part.rows.end));
+    if (prefix.other_columns.values != stored->other_columns.values) return false;
+    // Its own keys must hide those of later runs.
+    return HasAllRowKeys(client_, part.producer_id);
+  }
+
+  StatusOr<RowMatches> MatchAppliedRows(const FilePart& part, RowSearch search) {
+    const auto unapplied_rows = SubtractIntervals({part.rows}, part.ListAppliedRows());
+    std::vector<uint64_t>& own_tags = search.own_tags;
+    while (true) {
+      ASSIGN_OR_RETURN(RowMatches matches, row_keys_.MatchRows(client_, {part.rows}, search));
+      matches.repeated_rows = SubtractIntervals(matches.repeated_rows, unapplied_rows);
+      matches.ambiguous_rows = SubtractIntervals(matches.ambiguous_rows, unapplied_rows);
+      if (matches.repeated_rows.empty() && matches.ambiguous_rows.empty()) return matches;
+      // A run of a longer copy may have added parts to this file.
+      ASSIGN_OR_RETURN(const auto successor_tags, FetchSuccessorTags(client_, own_tags.back()));
+      const auto is_own_tag = [&](uint64_t tag) { return std::ranges::count(own_tags, tag) > 0; };
+      if (std::ranges::all_of(successor_tags, is_own_tag)) return matches;
+      std::ranges::copy(successor_tags, std::back_inserter(own_tags));
+    }
   }
 
   // The advice for undone rows must not be given again once it has been followed.
@@ -187,6 +233,7 @@ class Trainer {
     const RowInterval new_rows = {known_.GetEndRowIndex(), spool_.row_count()};
     FilePart part = {known_.unused_producer_id, new_rows,
                      options_.table.row_order == RowOrder::kShuffled};
+    if (!known_.parts.empty()) part.previous_part_tag = ListPartTags(known_).back();
     // An anchor that is stored after this makes the first batch fail, and the search finds the
     // rest.
     ASSIGN_OR_RETURN(std::vector<Anchor> anchors,
@@ -243,7 +290,7 @@ class Trainer {
       return OkStatus();
     }
     ASSIGN_OR_RETURN(const RowSpool::Prefix prefix, spool_.ReadPrefix(known_.GetEndRowIndex()));
-    if (prefix.other_columns.value_count == 0) return OkStatus();
+    if (prefix.other_columns.has_values == 0) return OkStatus();
     options_.on_note(fmt::format(
         "Rows 1 to {} have the fields and labels of a file of an earlier release, which did not "
         "record other columns such as ids; if they are new events, give a new --producer-id",
@@ -265,7 +312,6 @@ class Trainer {
   const TrainFileOptions& options_;
   RowSpool& spool_;
   std::string_view request_key_;
-  uint64_t input_size_;  // Before spool_ was read.
   FileAnchors anchors_;
   FileRowKeys row_keys_;
   TrainSummary summary_;
@@ -310,7 +356,7 @@ StatusOr<TrainSummary> TrainFile(BlockingClient& client, const ModelDescription&
     const uint64_t input_size = GetInputSize(options.path);
     ASSIGN_OR_RETURN(RequestRowReader reader, RequestRowReader::Open(options.path, model, table));
     ASSIGN_OR_RETURN(RowSpool spool, ReadValidRows(reader, options));
-    Trainer trainer(client, model, options, spool, reader.request_key(), input_size);
+    Trainer trainer(client, model, options, spool, reader.request_key());
     StatusOr<TrainSummary> summary = trainer.Run();
     if (!trainer.has_overlap() || read_count == kMaxReadCount ||
         GetInputSize(options.path) <= input_size) {

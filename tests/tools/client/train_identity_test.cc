@@ -41,6 +41,13 @@ std::string FormatMoreRows(uint64_t row_count, uint64_t first_index) {
   return FormatRows(row_count, first_index).substr(kHeader.size());
 }
 
+// Likewise.
+std::string FormatReversedRows(uint64_t row_count, uint64_t first_index) {
+  std::string text;
+  while (row_count > 0) text += FormatMoreRows(1, first_index + --row_count);
+  return text;
+}
+
 class TrainIdentityTest : public api::GatewayFixture {
  protected:
   StatusOr<TrainSummary> TrainText(std::string_view content, TrainFileOptions train = {}) {
@@ -591,7 +598,7 @@ TEST_F(TrainIdentityTest, InterruptedRunWithoutIdsIsFoundDespiteAnotherDate) {
   service.SetOutcomes({kOk, kOk, kOk, kPermissionDenied});
   ASSERT_FALSE(TrainText(texts[0], {.max_rows_in_flight = 100}).ok());
   EXPECT_THAT(TrainText(texts[1]).status(),
-              api::IsError(kAlreadyExists, "lines 1702 to 2001 repeat rows"));
+              api::IsError(kAlreadyExists, "lines 1702 to 2001 cannot be classified"));
 }
 
 TEST_F(TrainIdentityTest, LaterPartOfTheSameFileIsNoConcurrentOverlap) {
@@ -620,8 +627,23 @@ TEST_F(TrainIdentityTest, UnnamedIndexOfTimesIsNoId) {
   EXPECT_THAT(TrainText(text).status(), api::IsError(kAlreadyExists, "lines 102 to 201 repeat"));
 }
 
-// An expected failure: the run should report 400 rows.
-TEST_F(TrainIdentityTest, KnownIssueRunOfAGrowingFileOmitsAConcurrentOverlap) {
+TEST_F(TrainIdentityTest, EqualFieldsWithAnotherUnnamedIndexAreRefused) {
+  for (int customer = 0; const char* status : {"", "paid"}) {
+    for (const char* index_prefix : {"2025-01-0", "100"}) {
+      const auto format_table = [&](int first_index) {
+        return fmt::format(",status,customer,y\n{0}{1},{2},{3},0\n{0}{4},{2},{3},1\n", index_prefix,
+                           first_index, status, customer, first_index + 1);
+      };
+      ASSERT_TRUE(TrainText(format_table(1)).ok());
+      EXPECT_EQ(TrainText(format_table(1)).value().skipped_row_count, 2);
+      EXPECT_THAT(TrainText(format_table(3)).status(),
+                  api::IsError(kAlreadyExists, "columns that are not fields"));
+      ++customer;
+    }
+  }
+}
+
+TEST_F(TrainIdentityTest, RunOfAGrowingFileReportsAConcurrentOverlap) {
   const TemporaryFile file(FormatRows(1000));
   bool has_other_run = false;
   const auto start_other_run = [&](const TrainSummary& summary) {
@@ -636,8 +658,109 @@ TEST_F(TrainIdentityTest, KnownIssueRunOfAGrowingFileOmitsAConcurrentOverlap) {
                                   .table = {.label_column = "y"},
                                   .max_rows_in_flight = 100,
                                   .on_progress = start_other_run};
-  EXPECT_EQ(TrainFile(client, FetchModelDescription(client).value(), train).status(), OkStatus());
+  EXPECT_THAT(TrainFile(client, FetchModelDescription(client).value(), train).status(),
+              api::IsError(kAlreadyExists, "sent lines 302 to 701, so the model has those twice"));
   EXPECT_EQ(CountAppliedRows(), 2000);
+}
+
+TEST_F(TrainIdentityTest, LaterPartsOfALongerCopyAreNoConcurrentOverlap) {
+  bool has_other_run = false;
+  const auto start_other_runs = [&](const TrainSummary& summary) {
+    if (summary.applied_row_count == 0 || std::exchange(has_other_run, true)) return;
+    EXPECT_TRUE(TrainText(FormatRows(1001)).ok());
+    EXPECT_TRUE(TrainText(FormatRows(1001) + FormatReversedRows(100, 0)).ok());
+  };
+  EXPECT_EQ(TrainText(FormatRows(1000), {.on_progress = start_other_runs}).status(), OkStatus());
+  EXPECT_EQ(CountAppliedRows(), 1101);
+}
+
+TEST_F(TrainIdentityTest, RerunReportsTheConcurrentOverlapOfAKilledRun) {
+  // The run ends within the overlap, after it, or after its last batch.
+  for (const uint64_t batch_count : {4, 7, 10}) {
+    const uint64_t first_index = 1000 * batch_count;
+    bool has_other_run = false;
+    const auto start_other_run = [&](const TrainSummary&) {
+      if (std::exchange(has_other_run, true)) return;
+      EXPECT_TRUE(TrainText(FormatRows(0) + FormatReversedRows(300, first_index + 200)).ok());
+      std::deque<StatusCode> outcomes(batch_count, kOk);
+      outcomes.push_back(kPermissionDenied);
+      service.SetOutcomes(outcomes);
+    };
+    const std::string text = FormatRows(1000, first_index);
+    ASSERT_FALSE(TrainText(text, {.max_rows_in_flight = 100, .on_progress = start_other_run}).ok());
+    EXPECT_THAT(GetMessage(TrainText(text).status()),
+                HasSubstr(fmt::format("sent lines 202 to {}, so the model has those twice",
+                                      batch_count == 4 ? 401 : 501)));
+  }
+}
+
+TEST_F(TrainIdentityTest, RerunDoesNotReportALaterRunAsConcurrent) {
+  const std::string text = kDatedHeader + FormatDatedRows(0, 300, 1);
+  ASSERT_TRUE(TrainText(text).ok());
+  std::string undated_text = "id,customer,y\n";
+  for (int id = 0; id < 300; ++id) undated_text += fmt::format("{0},c{0},0\n", id);
+  for (const char* producer_id : {"second pass", "after expiry"}) {
+    ASSERT_TRUE(TrainText(undated_text, {.producer_id = producer_id}).ok());
+    EXPECT_EQ(TrainText(text).status(), OkStatus());
+    service.ExpireRowKeys();
+  }
+}
+
+TEST_F(TrainIdentityTest, RerunWithoutIdsDoesNotReportRecurringFieldsAsConcurrent) {
+  ASSERT_TRUE(TrainText(kDatedHeader + FormatDatedRows(0, 200, 1)).ok());
+  std::array<std::string, 2> texts = {kDatedHeader, "customer,y\n"};
+  for (int index = 299; index >= 100; --index) {
+    texts[0] += fmt::format("new-{0},c{0},2,0\n", index);
+    texts[1] += fmt::format("c{},0\n", index);
+  }
+  for (const std::string& text : texts) EXPECT_EQ(TrainText(text).status(), OkStatus());
+}
+
+TEST_F(TrainIdentityTest, ShareOfARunWithoutIdsOmitsItsUndoneRows) {
+  ASSERT_TRUE(TrainText(FormatRows(10, 9000)).ok());
+  const Version version = service.GetVersion();
+  const auto undo_batches = [&](const TrainSummary& summary) {
+    if (summary.applied_row_count == 1700) service.RollBack(version);
+  };
+  ASSERT_FALSE(
+      TrainText(FormatRows(2000), {.max_rows_in_flight = 100, .on_progress = undo_batches}).ok());
+  EXPECT_THAT(TrainText(FormatRows(0) + FormatReversedRows(4000, 0)).status(),
+              api::IsError(kAlreadyExists, "lines 2002 to 2301 repeat rows"));
+}
+
+TEST_F(TrainIdentityTest, ShareOfARunWithoutIdsOmitsItsExpiredRows) {
+  const auto expire_keys = [this](const TrainSummary& summary) {
+    if (summary.applied_row_count == 1700) service.ExpireRowKeys();
+  };
+  ASSERT_TRUE(
+      TrainText(FormatRows(2000), {.max_rows_in_flight = 100, .on_progress = expire_keys}).ok());
+  EXPECT_THAT(TrainText(FormatRows(0) + FormatReversedRows(4000, 1700)).status(),
+              api::IsError(kAlreadyExists, "lines 3702 to 4001 repeat rows"));
+}
+
+TEST_F(TrainIdentityTest, AppendedBatchOfOneRowWithoutIdsKeepsTheLimitOfRowKeys) {
+  std::string text = kDatedHeader;
+  for (int index = 0; index < 20; ++index) text += fmt::format(",c{},1,0\n", index);
+  ASSERT_TRUE(TrainText(text).ok());
+  EXPECT_EQ(TrainText(text + ",a,1,0\n,b,1,0\n", {.batch_rows = 1}).status(), OkStatus());
+}
+
+TEST_F(TrainIdentityTest, RecurringFieldsAreUnclassifiedInAppendedResumedAndExpiredRuns) {
+  const auto format_month = [](int month) {
+    std::string text;
+    for (int index = month; index < 200; ++index) {
+      text += fmt::format("{0}-{1},c{1},{0},0\n", month, index);
+    }
+    return text;
+  };
+  const std::string february = kDatedHeader + format_month(2);
+  ASSERT_TRUE(TrainText(kDatedHeader + format_month(1)).ok());
+  EXPECT_THAT(TrainText(kDatedHeader + format_month(1) + format_month(2)).status(),
+              api::IsError(kAlreadyExists, "lines 201 to 398 cannot be classified"));
+  const auto is_unclassified = api::IsError(kAlreadyExists, "lines 2 to 199 cannot be classified");
+  EXPECT_THAT(TrainText(february, {.producer_id = "remainder:1"}).status(), is_unclassified);
+  service.ExpireRowKeys();
+  EXPECT_THAT(TrainText(february).status(), is_unclassified);
 }
 
 TEST_F(TrainIdentityTest, RemainderRefusesAppendedRepeatsOfItsOwnRows) {
