@@ -182,8 +182,16 @@ class Client:
         return model
 
     def get_status(self) -> dict[str, Any]:
-        """Returns the body of GET /v1/status, which needs the monitor right."""
-        return dict(self._send_request("/v1/status"))
+        """Returns the body of GET /v1/status, which needs the monitor right.
+
+        It fails over from a gateway that has no coordinator or no version.
+        """
+        for _ in range(len(self._pool)):
+            status = dict(self._send_request("/v1/status"))
+            if status.get("phase") != "unknown" and status.get("version") is not None:
+                break
+            self._pool.switch_gateway()
+        return status
 
     def is_ready(self) -> bool:
         """Returns whether some gateway serves scores now. Tries each gateway once."""

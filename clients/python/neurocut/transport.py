@@ -223,6 +223,12 @@ class GatewayPool:
             time.sleep(backoff_seconds * random.SystemRandom().uniform(0.5, 1))
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
+    def __len__(self) -> int:
+        return len(self._gateways)
+
+    def switch_gateway(self) -> None:
+        self._index = (self._index + 1) % len(self._gateways)
+
     def close(self) -> None:
         for gateway in self._gateways:
             gateway.close()

@@ -46,9 +46,8 @@ StatusOr<ClusterPosition> FetchPosition(BlockingClient& client) {
     }
     return position;
   };
-  ASSIGN_OR_RETURN(auto position, ConvertResponse(client.Get("/v1/status"), read_position));
+  ASSIGN_OR_RETURN(auto position, ConvertResponse(client.FetchStatus(), read_position));
   if (position) return *std::move(position);
-  client.SwitchEndpoint();  // This gateway may be disconnected from the cluster.
   return absl::UnavailableError("the cluster has no coordinator or no version");
 }
 

@@ -100,7 +100,7 @@ StatusOr<std::unique_ptr<RowSource>> OpenRowSource(const BenchmarkOptions& optio
 
 StatusOr<ParsedStatus> SampleStatus(BlockingClient& client, history::History& history) {
   const TimePoint send_time = BootClock::now();
-  ASSIGN_OR_RETURN(const std::string body, client.Get("/v1/status"));
+  ASSIGN_OR_RETURN(const std::string body, client.FetchStatus());
   const std::optional<ParsedStatus> status = ReplyParser().ParseStatus(body);
   if (!status) return MakeError(StatusCode::kUnavailable, "/v1/status shows no committed version");
   AddStatusSample(*status, send_time, BootClock::now(), history);
@@ -138,7 +138,7 @@ Status CheckMayTrain(const BenchmarkOptions& options, BlockingClient& client, Pa
     return OkStatus();
   }
   for (int count = 0; count < kMaxRetryCount && !status.has_user_batches.has_value(); ++count) {
-    ASSIGN_OR_RETURN(const std::string body, client.Get("/v1/status"));
+    ASSIGN_OR_RETURN(const std::string body, client.FetchStatus());
     status = ReplyParser().ParseStatus(body).value_or(status);
   }
   if (!status.has_user_batches.value_or(true)) return OkStatus();

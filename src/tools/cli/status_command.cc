@@ -24,7 +24,7 @@ struct StatusOptions {
 };
 
 StatusOr<std::string> FetchStatusText(BlockingClient& client, const StatusOptions& options) {
-  ASSIGN_OR_RETURN(std::string body, client.Get("/v1/status"));
+  ASSIGN_OR_RETURN(std::string body, client.FetchStatus());
   if (options.prints_json) return body;
   StatusStyle style{.has_color = isatty(STDOUT_FILENO) != 0 && std::getenv("NO_COLOR") == nullptr};
   if (options.names_all_nodes) style.max_named_nodes = SIZE_MAX;

@@ -16,6 +16,13 @@ constexpr Duration kInitialBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kStaleScoreAge = 2s;
 
+bool IsIncompleteStatus(const std::string& status_body) {
+  const auto is_unknown = [](const nlohmann::json& json) {
+    return json.at("phase") == "unknown" || json.at("version").is_null();
+  };
+  return ConvertResponse(status_body, is_unknown).value_or(false);
+}
+
 }  // namespace
 
 bool IsRetryable(const Status& error) {
@@ -68,9 +75,21 @@ class BlockingClient::State {
     return result;
   }
 
-  void SwitchEndpoint() {
-    Disconnect();
-    endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
+  StatusOr<std::string> FetchStatus() {
+    StatusOr<std::string> result;
+    for (size_t attempt_count = 0; attempt_count < endpoints_.size(); ++attempt_count) {
+      Enqueue("/v1/status", std::nullopt);
+      SendRequests();
+      WaitForOutcome(requests_.front());
+      StatusOr<std::string> body = *std::move(requests_.front().outcome);
+      requests_.pop_front();
+      if (body.ok() ? !IsIncompleteStatus(*body) : !IsRetryable(body.status())) return body;
+      if (!result.ok()) result = std::move(body);
+      SwitchEndpoint();
+    }
+    if (result.ok() || policy_.retry_timeout == 0s) return result;
+    Enqueue("/v1/status", std::nullopt);
+    return *AwaitResponse(SIZE_MAX);
   }
 
  private:
@@ -160,6 +179,11 @@ class BlockingClient::State {
     }
   }
 
+  void SwitchEndpoint() {
+    Disconnect();
+    endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
+  }
+
   void Disconnect() {
     connection_.reset();
     for (Request& request : requests_) request.is_sent = false;
@@ -191,6 +215,8 @@ StatusOr<std::string> BlockingClient::Post(std::string_view path, std::string_vi
   return AwaitResponse();
 }
 
+StatusOr<std::string> BlockingClient::FetchStatus() { return state_->FetchStatus(); }
+
 void BlockingClient::EnqueueGet(std::string_view path) { state_->Enqueue(path, std::nullopt); }
 
 void BlockingClient::EnqueuePost(std::string_view path, std::string json_body) {
@@ -204,7 +230,5 @@ std::optional<StatusOr<std::string>> BlockingClient::AwaitResponseOrCancel(size_
 }
 
 bool BlockingClient::HasResponse() const { return state_->HasResponse(); }
-
-void BlockingClient::SwitchEndpoint() { state_->SwitchEndpoint(); }
 
 }  // namespace neurocut::tools

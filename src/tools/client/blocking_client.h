@@ -39,6 +39,9 @@ class BlockingClient {
   // Return the body of a 200 response, or the last error. No other request may be outstanding.
   StatusOr<std::string> Get(std::string_view path);
   StatusOr<std::string> Post(std::string_view path, std::string_view json_body);
+  // Like Get("/v1/status"), but also fails over from a gateway that has no coordinator or no
+  // version. If every gateway lacks one, it returns the first 200 response.
+  StatusOr<std::string> FetchStatus();
 
   // Pipelining. These queue a request until the next call of AwaitResponse, which returns the
   // outcome of the oldest outstanding request.
@@ -51,8 +54,6 @@ class BlockingClient {
   std::optional<StatusOr<std::string>> AwaitResponseOrCancel(size_t max_round_count);
   // Whether AwaitResponse has a successful response to return without waiting.
   bool HasResponse() const;
-  // Sends later requests to the next endpoint.
-  void SwitchEndpoint();
 
  private:
   class State;

@@ -31,8 +31,8 @@ bool HasTrainingBacklog(const StatusOr<std::string>& response) {
 void BacklogThrottle::WaitForTraining() {
   const std::scoped_lock lock(mutex_);
   if (std::chrono::steady_clock::now() < next_poll_time_) return;
-  for (int count = 0;
-       count < kMaxPausedIntervalCount && HasTrainingBacklog(client_.Get("/v1/status")); ++count) {
+  for (int count = 0; count < kMaxPausedIntervalCount && HasTrainingBacklog(client_.FetchStatus());
+       ++count) {
     std::this_thread::sleep_for(kPollInterval);
   }
   next_poll_time_ = std::chrono::steady_clock::now() + kPollInterval;
