@@ -23,7 +23,7 @@ StatusOr<fs::path> ResolveReplaceableFile(const fs::path& path) {
 
 Status ReplaceFile(const fs::path& path, std::string_view content, mode_t mode) {
   ASSIGN_OR_RETURN(const fs::path target, ResolveReplaceableFile(path));
-  const std::string temporary_path = target.string() + ".partial";
+  const std::string temporary_path = target.string() + kPartialFileSuffix;
   unlink(temporary_path.c_str());
   const FileDescriptor file(
       open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));

@@ -9,6 +9,9 @@
 
 namespace neurocut {
 
+// ReplaceFile appends it to the name of its temporary file.
+inline constexpr const char* kPartialFileSuffix = ".partial";
+
 // Returns the file that ReplaceFile would write: `path`, or the target of that symbolic link. Fails
 // with kInvalidArgument if something else than a regular file is there, such as a device or a pipe.
 StatusOr<std::filesystem::path> ResolveReplaceableFile(const std::filesystem::path& path);

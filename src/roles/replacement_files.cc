@@ -27,13 +27,16 @@ Status ReplaceFileIfChanged(const fs::path& path, const std::string& content) {
 
 transport::ReplacementCounts LoadReplacementCounts(const fs::path& data_directory,
                                                    const cluster::ClusterConfig& config) {
-  transport::ReplacementCounts counts(config.nodes.size());
-  const StatusOr<std::string> bytes =
-      consensus::StripChecksum(ReadWholeFile(data_directory / kReplacementsFileName).value_or(""));
-  if (bytes.ok() && bytes->size() == ViewBytes(counts).size()) {
-    std::memcpy(counts.data(), bytes->data(), bytes->size());
+  transport::ReplacementCounts counts = cluster::ListReplacementCounts(config);
+  const std::string path = data_directory / kReplacementsFileName;
+  // A process that exits during a slow fsync leaves its counts in the temporary file.
+  for (const std::string& file : {path, path + kPartialFileSuffix}) {
+    const StatusOr<std::string> bytes = consensus::StripChecksum(ReadWholeFile(file).value_or(""));
+    if (!bytes.ok() || bytes->size() != ViewBytes(counts).size()) continue;
+    transport::ReplacementCounts stored_counts(counts.size());
+    std::memcpy(stored_counts.data(), bytes->data(), bytes->size());
+    transport::MergeReplacementCounts(stored_counts, counts);
   }
-  transport::MergeReplacementCounts(cluster::ListReplacementCounts(config), counts);
   return counts;
 }
 

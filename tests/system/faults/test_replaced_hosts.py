@@ -1,6 +1,8 @@
 """A machine that `neurocut replace` took out of the cluster runs again with its old files."""
 
+import os
 import shutil
+import subprocess
 
 import pytest
 from harness.load import CONNECTION_CODES
@@ -164,6 +166,22 @@ def test_replaced_node_with_a_hung_job_stores_its_replacement(three_hosts):
         shutil.copy(cluster.cluster_file, cluster.get_host_directory(host))
         cluster.wait_for_log_line("job is still running", "gateway-2")
         assert (directory / "replacements").exists()
+
+
+def test_replacement_outlasts_an_exit_during_its_fsync(three_hosts):
+    cluster = three_hosts
+    host = cluster.nodes["gateway-2"]["host"]
+    cluster_file = cluster.get_host_directory(host) / "cluster.toml"
+    old_text, command = cluster_file.read_text(), cluster.build_node_command("gateway-2")
+    with inject_into_calls(cluster, ["gateway-2"], "fsync,fdatasync:delay_enter=1000s"):
+        wait_for_commits(cluster, 10)
+        cluster.replace_host(host, cluster.get_host(5))
+        shutil.copy(cluster.cluster_file, cluster_file)
+        cluster.wait_for_log_line("job is still running", "gateway-2")
+    cluster.stop()
+    # Only the data directory can now tell the node that it was replaced.
+    cluster_file.write_text(old_text)
+    assert subprocess.run(command, timeout=10).returncode == os.EX_CONFIG
 
 
 def test_stopped_cluster_moves_to_other_addresses_with_its_disks(three_hosts):
