@@ -60,6 +60,15 @@ Status PreallocateWalFile(const std::filesystem::path& path, off_t content_size)
   return error_number == 0 ? OkStatus() : MakeFileError(path, error_number);
 }
 
+// etcd preallocates its next WAL file under one of two names, and renames it before it appends an
+// entry. On ext4, a preallocation that fails keeps all the free space.
+void RemoveSpareWalFiles(const std::filesystem::path& member_directory) {
+  std::error_code ignored;
+  for (const char* name : {"0.tmp", "1.tmp"}) {
+    std::filesystem::remove(member_directory / "member/wal" / name, ignored);
+  }
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<MemberStorage>> MemberStorage::Open(const std::filesystem::path& path,
@@ -124,6 +133,7 @@ StatusOr<gate::DiskState> MemberStorage::Promise(uint64_t ballot) {
   if (flock(lock_descriptor_, LOCK_EX | LOCK_NB) != 0) {
     return MakeError(StatusCode::kUnavailable, "{} is locked by another process", path_.string());
   }
+  for (const char* name : kMemberDirectories) RemoveSpareWalFiles(path_ / name);
   RETURN_IF_ERROR(LoadState());
   if (ballot > state_.promised_ballot()) {
     gate::StateFile state = state_;

@@ -210,7 +210,7 @@ void LogReplica::QueueBlock(storage::BlockType type, Version version, std::strin
 }
 
 void LogReplica::Advance() {
-  if (has_failed_write_) return;
+  if (has_failed_write_) return FreeSpaceAndHaltIfDue();
   if (incomplete_snapshot_ &&
       Version(incomplete_snapshot_->version()) <= applied_batch_table_.version()) {
     incomplete_snapshot_.reset();
@@ -356,19 +356,54 @@ void LogReplica::WriteRetainedFiles(std::move_only_function<Status(storage::LogF
 // Trimming needs writes, so a disk that its own log has filled would stay full. Once a majority has
 // committed past the fallback checkpoint without this disk, no recovery needs its log files.
 void LogReplica::HaltAfterFailedWrite(Status error) {
+  if (has_failed_write_) return;
   const Version needed = GetOldestNeededVersion();
+  PendingHalt halt{.error = std::move(error),
+                   .deadline = environment_.GetTime() + environment_.tuning().request_timeout};
   // A record shows only that a majority has stored its predecessor, and a rollback's record is its
   // own fallback checkpoint.
-  if (!newest_stored_record_version_ || *newest_stored_record_version_ >= needed ||
-      records_.upper_bound(needed) == records_.end()) {
-    return environment_.Halt(std::move(error));
+  if (newest_stored_record_version_ && *newest_stored_record_version_ < needed &&
+      records_.upper_bound(needed) != records_.end()) {
+    halt.trim_version = needed;
   }
+  // The limit may have been lowered while this controller was down.
+  if (files_.GetRetentionLimit() > 0 && !records_.empty()) {
+    halt.head_version = records_.rbegin()->first;
+  }
+  if (!halt.trim_version && !halt.head_version) return environment_.Halt(std::move(halt.error));
   has_failed_write_ = true;
   durable_version_.reset();
+  pending_halt_ = std::move(halt);
+  FreeSpaceAndHaltIfDue();
+}
+
+// The applied batch table has the retention limit, and catches up without a disk.
+void LogReplica::FreeSpaceAndHaltIfDue() {
+  if (!pending_halt_) return;
+  std::optional<uint64_t> limit;
+  if (pending_halt_->head_version) {
+    if (applied_batch_table_.version() >= *pending_halt_->head_version) {
+      limit = GetRetentionLimit();
+    } else if (environment_.GetTime() < pending_halt_->deadline) {
+      return;
+    }
+  }
+  PendingHalt halt = *std::exchange(pending_halt_, std::nullopt);
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,
-      [this, needed] { return files_.RemoveBefore(needed); },
-      [this, error = std::move(error)](const Status& /*status*/) { environment_.Halt(error); });
+      [this, limit, version = halt.trim_version] {
+        if (limit) files_.SetRetentionLimit(*limit).IgnoreError();
+        return version ? files_.RemoveBefore(*version) : OkStatus();
+      },
+      [this, error = std::move(halt.error)](const Status& /*status*/) {
+        environment_.Halt(error);
+      });
+}
+
+uint64_t LogReplica::GetRetentionLimit() const {
+  const wire::AdminState& state = applied_batch_table_.admin_state();
+  return state.has_retention_megabytes() ? state.retention_megabytes() * storage::kBytesPerMegabyte
+                                         : files_.GetRetentionLimit();
 }
 
 void LogReplica::ReadSegments(const std::vector<runtime::SegmentKey>& keys,

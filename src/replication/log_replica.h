@@ -71,6 +71,8 @@ class LogReplica {
   wire::LogRequest ListMissing(std::span<const runtime::SegmentKey> open_segments = {}) const;
 
   void Advance();
+  // In bytes: the committed limit, or else the one that this disk stores.
+  uint64_t GetRetentionLimit() const;
 
  private:
   struct RecordEntry {
@@ -83,6 +85,12 @@ class LogReplica {
     bool is_queued = false;
     std::optional<storage::LogLocation> location;  // Present once it is durable.
     std::optional<NodeId> writer;
+  };
+  struct PendingHalt {
+    Status error;
+    std::optional<Version> trim_version;  // Set if the stored log is obsolete.
+    std::optional<Version> head_version;  // Set if the retention limit of that version is needed.
+    TimePoint deadline;
   };
 
   void Load(storage::LogContents contents);
@@ -103,9 +111,10 @@ class LogReplica {
   void StoreNextAppliedBatchTableFile();
   void StoreAppliedBatchTableAndTrim();
   void HaltAfterFailedWrite(Status error);
+  void FreeSpaceAndHaltIfDue();
 
   runtime::Environment& environment_;
-  storage::LogFiles files_;  // Used by disk jobs only.
+  storage::LogFiles files_;  // Only disk jobs use its methods that are not thread-safe.
   const Version initial_version_;
   bool is_open_ = false;
   std::map<Version, RecordEntry> records_;
@@ -121,6 +130,7 @@ class LogReplica {
   std::optional<Version> newest_stored_record_version_;  // Absent if the disk has no record.
   bool has_received_record_ = false;
   bool has_failed_write_ = false;
+  std::optional<PendingHalt> pending_halt_;
   std::optional<Version> durable_version_;
 
   std::vector<storage::LogBlock> queued_blocks_;

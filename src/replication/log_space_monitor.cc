@@ -1,5 +1,7 @@
 #include "replication/log_space_monitor.h"
 
+#include <algorithm>
+
 #include "storage/log_files.h"
 
 namespace neurocut::replication {
@@ -10,43 +12,60 @@ constexpr Duration kMeasurementInterval = 1s;
 // writes the applied batch table.
 constexpr double kLowShare = 0.7;
 constexpr double kExhaustedShare = 0.85;
+// With the shares above, a retained log that outgrows its disk leaves at most 43 MB and 18 MB free.
+constexpr uint64_t kMaxCountedRetainedBytes = 100 * storage::kBytesPerMegabyte;
 
 struct DiskUsage {
   uint64_t log_bytes = 0;
+  uint64_t retained_bytes = 0;  // Measured only on a nearly full disk: there are many files.
   uint64_t free_bytes = 0;
 };
 
 StatusOr<DiskUsage> MeasureUsage(runtime::Directory& directory) {
   DiskUsage usage;
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListFiles());
+  ASSIGN_OR_RETURN(usage.free_bytes, directory.GetFreeBytes());
   for (const std::string& name : names) {
     // A trim may remove the file meanwhile.
     if (name.starts_with(storage::kLogPrefix))
       usage.log_bytes += directory.GetFileSize(name).value_or(0);
+    if (name.starts_with(storage::kRetainedPrefix) && usage.free_bytes < kMaxCountedRetainedBytes)
+      usage.retained_bytes += directory.GetFileSize(name).value_or(0);
   }
-  ASSIGN_OR_RETURN(usage.free_bytes, directory.GetFreeBytes());
   return usage;
 }
 
-wire::Heartbeat::LogSpace ClassifyUsage(const DiskUsage& usage) {
-  const double usable_bytes = static_cast<double>(usage.log_bytes) + usage.free_bytes;
-  if (usage.log_bytes > kExhaustedShare * usable_bytes) return wire::Heartbeat::EXHAUSTED;
-  return usage.log_bytes > kLowShare * usable_bytes ? wire::Heartbeat::LOW
-                                                    : wire::Heartbeat::SUFFICIENT;
+wire::Heartbeat::LogSpace ClassifyShare(uint64_t used_bytes, uint64_t free_bytes) {
+  const double usable_bytes = static_cast<double>(used_bytes) + free_bytes;
+  if (used_bytes > kExhaustedShare * usable_bytes) return wire::Heartbeat::EXHAUSTED;
+  return used_bytes > kLowShare * usable_bytes ? wire::Heartbeat::LOW : wire::Heartbeat::SUFFICIENT;
+}
+
+wire::Heartbeat::LogSpace ClassifyUsage(const DiskUsage& usage, uint64_t retention_limit) {
+  const wire::Heartbeat::LogSpace space = ClassifyShare(usage.log_bytes, usage.free_bytes);
+  const uint64_t total_bytes = usage.log_bytes + usage.retained_bytes;
+  if (retention_limit <= total_bytes || retention_limit - total_bytes <= usage.free_bytes) {
+    return space;
+  }
+  // The disk would fill up before a trim deletes any file.
+  const wire::Heartbeat::LogSpace retained_space =
+      ClassifyShare(std::min(total_bytes, kMaxCountedRetainedBytes), usage.free_bytes);
+  return retained_space == wire::Heartbeat::EXHAUSTED ? wire::Heartbeat::FILLED_BY_RETENTION
+                                                      : std::max(space, retained_space);
 }
 
 }  // namespace
 
-void LogSpaceMonitor::Advance() {
+void LogSpaceMonitor::Advance(uint64_t retention_limit) {
   if (environment_.GetTime() < next_measurement_time_) return;
   next_measurement_time_ = kDistantFuture;
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskRead, [this] { return MeasureUsage(directory_); },
-      [this](const StatusOr<DiskUsage>& usage) {
+      [this, retention_limit](const StatusOr<DiskUsage>& usage) {
         next_measurement_time_ = environment_.GetTime() + kMeasurementInterval;
         if (!usage.ok())
           return environment_.Log(runtime::Severity::kWarning, GetMessage(usage.status()));
-        const wire::Heartbeat::LogSpace space = ClassifyUsage(*usage);
+        const wire::Heartbeat::LogSpace space = ClassifyUsage(*usage, retention_limit);
         if (std::exchange(space_, space) == space) return;
         environment_.Log(
             runtime::Severity::kWarning,

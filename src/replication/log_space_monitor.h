@@ -14,8 +14,8 @@ class LogSpaceMonitor {
       : environment_(environment), directory_(directory) {}
 
   wire::Heartbeat::LogSpace space() const { return space_; }
-  // Call it at least once in each heartbeat interval.
-  void Advance();
+  // Call it at least once in each heartbeat interval. `retention_limit` is in bytes.
+  void Advance(uint64_t retention_limit);
 
  private:
   runtime::Environment& environment_;

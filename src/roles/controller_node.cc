@@ -394,7 +394,7 @@ TimePoint ControllerNode::Advance() {
   AcceptLossIfRequested();
   UpdateRole();
   log_.Advance();
-  log_space_.Advance();
+  log_space_.Advance(log_.GetRetentionLimit());
   const TimePoint connectivity_time = AdvanceConnectivity();
   const std::vector<runtime::SegmentKey> open_segments = ListOpenSegments();
   SendHeartbeatIfDue(open_segments);

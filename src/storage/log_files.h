@@ -75,6 +75,7 @@ class LogFiles {
   Status RemoveBefore(Version version);
   // Stores the limit on the retained files, and removes the oldest ones beyond it.
   Status SetRetentionLimit(uint64_t byte_count) { return retained_.SetLimit(byte_count); }
+  uint64_t GetRetentionLimit() const { return retained_.max_byte_count(); }  // Thread-safe.
   // Writes blocks of a peer's retained log to a temporary file. After an error, the log's other
   // writing methods may still be called.
   Status StageCopies(std::span<const LogBlock> blocks);

@@ -13,8 +13,8 @@ namespace neurocut::storage {
 namespace {
 
 constexpr const char* kLimitFileName = "retention";
-// A smaller file counts as this size, which bounds the number of files of an idle cluster.
-constexpr uint64_t kMinChargedBytes = 64 << 10;
+// A smaller file still takes one block of the disk.
+constexpr uint64_t kMinChargedBytes = 4 << 10;
 constexpr uint64_t kTargetReadBytes = 1 << 20;
 
 uint64_t GetChargedBytes(const LogFileSummary& file) {
@@ -55,7 +55,8 @@ Status RetainedLog::Open(std::span<const std::string> file_names) {
     const std::vector<std::string> parts = absl::StrSplit(name, '-');
     uint64_t file_number = 0;
     LogFileSummary file{name};
-    if (parts.size() != 4 || parts[0] != "retained" || !absl::SimpleAtoi(parts[1], &file_number) ||
+    if (parts.size() != 4 || !name.starts_with(kRetainedPrefix) ||
+        !absl::SimpleAtoi(parts[1], &file_number) ||
         !absl::SimpleAtoi(parts[2], &file.oldest_version) ||
         !absl::SimpleAtoi(parts[3], &file.newest_version)) {
       continue;
@@ -86,9 +87,9 @@ Status RetainedLog::SetLimit(uint64_t byte_count) {
 
 Status RetainedLog::RetainFile(uint64_t file_number, LogFileSummary file) {
   if (max_byte_count_ == 0) return directory_.RemoveFile(file.name);
-  const std::string log_name = std::exchange(
-      file.name,
-      fmt::format("retained-{:012}-{}-{}", file_number, file.oldest_version, file.newest_version));
+  const std::string log_name =
+      std::exchange(file.name, fmt::format("{}{:012}-{}-{}", kRetainedPrefix, file_number,
+                                           file.oldest_version, file.newest_version));
   RETURN_IF_ERROR(directory_.RenameFile(log_name, file.name));
   AddFile(file_number, std::move(file));
   return RemoveExcessFiles();

@@ -18,6 +18,7 @@
 namespace neurocut::storage {
 
 inline constexpr uint64_t kBytesPerMegabyte = 1'000'000;
+inline constexpr std::string_view kRetainedPrefix = "retained-";
 
 // The version of a block is that of its record, or the last_version of its segment.
 struct LogFileSummary {

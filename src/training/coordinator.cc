@@ -352,6 +352,10 @@ TimePoint Coordinator::AdvanceStep() {
   if (step_.empty()) {
     if (log_.applied_batch_table().version() != Version(head_->version())) return kDistantFuture;
     if (const std::optional<TimePoint> deadline = AdvanceAdminAction()) return *deadline;
+    if (head_->is_log_full() &&
+        peers_.GetMajorityLogSpace() == wire::Heartbeat::FILLED_BY_RETENTION) {
+      return kDistantFuture;
+    }
     // The remaining space is for the records that permit a trim: those of checkpoints, and enough
     // after each new fallback that the newest segments expire.
     if (head_->is_log_full() && peers_.GetMajorityLogSpace() == wire::Heartbeat::EXHAUSTED &&

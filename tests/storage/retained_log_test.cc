@@ -10,7 +10,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-constexpr uint64_t kSmallFileCharge = 64 << 10;
+constexpr uint64_t kSmallFileCharge = 4 << 10;
 
 // Returns the versions of the records from `first_version` on.
 std::vector<uint64_t> ReadVersions(LogFiles& files, uint64_t retained_file_count,
@@ -75,6 +75,19 @@ TEST_F(RetainedLogTest, TheLimitSurvivesARestartAndCanBeLowered) {
   EXPECT_THAT(ReadVersions(restarted, 3, 5), ElementsAre(5, 6));
   EXPECT_THAT(ReadVersions(restarted, 3, 7), IsEmpty());
   EXPECT_THAT(ReadVersions(restarted, 0), ElementsAre(6));
+}
+
+// An idle cluster writes about 30 kB between two checkpoints.
+TEST_F(RetainedLogTest, SmallFilesAreKeptWhileTheyFitTheLimit) {
+  ASSERT_TRUE(files_.Open().ok());
+  ASSERT_EQ(files_.SetRetentionLimit(kBytesPerMegabyte), OkStatus());
+  for (uint64_t version = 1; version <= 30; ++version) {
+    const LogBlock block{BlockType::kRecord, Version(version), std::string(30'000, 'x')};
+    ASSERT_TRUE(files_.Append({&block, 1}).ok());
+    ASSERT_EQ(files_.RemoveBefore(Version(version + 1)), OkStatus());
+  }
+  EXPECT_THAT(disk_.ListFiles().value(),
+              testing::Contains(testing::StartsWith("retained-")).Times(30));
 }
 
 TEST_F(RetainedLogTest, StagedCopiesCountTowardTheLimit) {

@@ -1,9 +1,32 @@
-"""A controller's disk stays full unless the controller removes its own log."""
+"""A controller's disk stays full unless the controller removes its own files."""
 
+import shutil
+
+import pytest
 from harness.processes import wait_until
+from harness.workload import PAYMENT_MODEL, make_batch
 from test_disk_faults import fill_disk, mount_small_disk
 
 OBSOLETE_LOG_BYTES = 100 << 20
+
+
+def restart_until_healthy(cluster):
+    """Restarts each controller whenever it exits, as a service manager would."""
+
+    def is_healthy():
+        for name in cluster.list_names("controller"):
+            if cluster.processes[name].poll() is not None:
+                cluster.launch_node(name)
+        nodes = cluster.get_gateway().get_status()["nodes"]
+        return {node["health"] for node in nodes} == {"healthy"}
+
+    wait_until(is_healthy, "every controller has caught up")
+
+
+def find_spare_wal_file(directory):
+    """etcd preallocates it, and a controller removes it when it starts."""
+    [path] = directory.glob("etcd/member-*/member/wal/*.tmp")
+    return path
 
 
 def test_controller_rejoins_although_nobody_frees_space(create_scenario):
@@ -18,16 +41,81 @@ def test_controller_rejoins_although_nobody_frees_space(create_scenario):
     with max(directory.glob("log/log-*")).open("ab") as log_file:
         log_file.write(bytes(OBSOLETE_LOG_BYTES))
 
-    def has_rejoined():
-        """Restarts the controller whenever it exits, as a service manager would."""
-        if cluster.processes["controller-0"].poll() is not None:
-            cluster.launch_node("controller-0")
-        nodes = cluster.fetch_report()["nodes"]
-        return all(node["health"] == "healthy" for node in nodes)
-
+    find_spare_wal_file(directory).unlink()
     with fill_disk(directory):
         cluster.launch_node("controller-0")
-        wait_until(has_rejoined, "controller-0 has caught up")
+        restart_until_healthy(cluster)
         assert cluster.count_log_lines("No space left on device", "controller-0")
         cluster.kill_nodes("controller-1")
         scenario.finish()
+
+
+def test_cold_start_after_etcd_has_preallocated_all_free_space(create_scenario):
+    scenario = create_scenario(model_text=PAYMENT_MODEL, partitions=1, replicas=1, gateways=1)
+    cluster = scenario.cluster
+    names = cluster.list_names("controller")
+    directories = [mount_small_disk(scenario, name, 160) for name in names]
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(0))
+    cluster.kill_nodes(*names)
+    # On ext4, a preallocation that fails keeps the blocks that it has taken.
+    for directory in directories:
+        with find_spare_wal_file(directory).open("ab") as wal_file:
+            wal_file.write(bytes(shutil.disk_usage(directory).free))
+    for name in names:
+        cluster.launch_node(name)
+    restart_until_healthy(cluster)
+    assert cluster.get_gateway().train_batch(make_batch(0))["duplicate"]
+
+
+def test_lower_retention_limit_frees_a_full_disk(create_scenario, tmp_path):
+    scenario = create_scenario(partitions=1, replicas=1, checkpoint_interval_ms=500)
+    cluster = scenario.cluster
+    directory = mount_small_disk(scenario, "controller-0", 400)
+    cluster.start()
+    cluster.run_client("archive", tmp_path / "archive")
+    wait_until(lambda: any(directory.glob("log/retained-*")), "a log file is retained")
+    cluster.kill_nodes("controller-0")
+    retained_path = min(directory.glob("log/retained-*"))
+    with retained_path.open("ab") as retained_file:
+        retained_file.write(bytes(OBSOLETE_LOG_BYTES))
+    find_spare_wal_file(directory).unlink()
+    with fill_disk(directory):
+        cluster.run_client("archive", tmp_path / "archive", retain_mb=10)
+        cluster.launch_node("controller-0")
+        restart_until_healthy(cluster)
+        assert not retained_path.exists()
+
+
+@pytest.mark.parametrize("restarts_nodes", [False, True])
+def test_retained_log_leaves_space_to_lower_its_limit(create_scenario, tmp_path, restarts_nodes):
+    scenario = create_scenario(
+        model_text=PAYMENT_MODEL, partitions=1, replicas=1, gateways=1, checkpoint_interval_ms=500
+    )
+    cluster = scenario.cluster
+    names = cluster.list_names("controller")
+    directories = [mount_small_disk(scenario, name, 160) for name in names]
+    cluster.start()
+    gateway = cluster.get_gateway()
+    cluster.run_client("archive", tmp_path / "archive")
+    gateway.train_batch(make_batch(0))
+    for directory in directories:
+        path = wait_until(
+            lambda directory=directory: min(directory.glob("log/retained-*"), default=None),
+            "a log file is retained",
+        )
+        with path.open("ab") as retained_file:
+            retained_file.write(bytes(shutil.disk_usage(directory).free - 2_000_000))
+    wait_until(lambda: gateway.get_status()["version_age_ms"] > 3000, "the log stops growing")
+    response = gateway.send_request("/v1/train", make_batch(1))
+    assert response.status_code == 429
+    assert "--retain-mb" in response.text
+    if restarts_nodes:
+        cluster.stop()
+        cluster.start_nodes(*cluster.nodes)
+
+    cluster.run_client("archive", tmp_path / "archive", retain_mb=0)
+    wait_until(lambda: not path.exists(), "the retained file is removed")
+    gateway.train_batch(make_batch(1))
+    cluster.wait_until_healthy()
+    assert cluster.count_log_lines("No space left on device") == 0
