@@ -142,7 +142,7 @@ void AppendClusterMetrics(const runtime::StatusReply& status, const runtime::Top
                           TimePoint now, Families& families) {
   AddVersionMetrics(status, now, families);
   AddValue("cluster_is_running", "1 if a coordinator answers and commits steps.",
-           status.report && status.report->phase() == "running", families);
+           status.report && status.CanScore(now), families);
   if (!status.report) return;
   AddStepMetrics(*status.report, families);
   AppendProducerMetrics(*status.report, families);

@@ -110,10 +110,13 @@ void AppendStatusReply(const runtime::StatusReply& reply, const HttpServerOption
         fmt::format("this gateway reaches no server of partition {} that holds the newest version",
                     reply.unreachable_partition->value());
   }
-  if (reply.current && now - reply.current->committed_after >= runtime::kMaxVersionAge &&
-      json["phase"] == "running") {
+  if (!reply.CanScore(now) && json["phase"] == "running") {
     json["phase"] = "blocked";
-    json["detail"] = "no step has committed in the last 2 seconds; see the controllers' logs";
+    if (!reply.current) {
+      json["detail"] = "no majority of controllers has sent this gateway a version";
+    } else if (reply.report->detail().empty()) {
+      json["detail"] = "no step has committed in the last 2 seconds; see the controllers' logs";
+    }
   }
   Json& buckets = json["score_latency_buckets"] = Json::array();
   for (const LatencyBucket& bucket : score_latencies) {

@@ -177,6 +177,15 @@ def test_unreadable_log_file_does_not_block_a_cold_start(create_scenario):
     assert cluster.get_gateway().get_model_state() == expected_state
 
 
+def test_phase_is_blocked_while_only_the_coordinator_runs(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    gateway = cluster.get_gateway()
+    cluster.kill_nodes(*set(cluster.list_names("controller")) - {cluster.get_coordinator()})
+    wait_until(lambda: gateway.fetch_json("/v1/status")["version"] is None, "the version is null")
+    assert gateway.fetch_json("/v1/status")["phase"] in ("blocked", "unknown")
+    assert "\nneurocut_cluster_is_running 0\n" in gateway.send_request("/metrics").text
+
+
 def get_election_timeout_ms(cluster, name):
     command_line = Path(f"/proc/{cluster.list_pids(name)[1]}/cmdline").read_text()
     return int(re.search(r"--election-timeout\W(\d+)", command_line)[1])
