@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
-from harness.processes import get_error_output
+from harness.processes import get_error_output, wait_until
 from harness.workload import PAYMENT_MODEL, make_batch
 
 
@@ -92,13 +92,30 @@ def test_resize_that_an_earlier_release_committed_is_finished(start_cluster):
     cluster.start()
 
 
-@pytest.mark.xfail(strict=True, raises=FalseDataLossError, reason="d6211c7 wrote no marker")
-def test_resized_cluster_that_an_earlier_release_never_started_opens(manage_cluster, tmp_path):
+@pytest.fixture
+def unstarted_cluster(manage_cluster, tmp_path):
     with tarfile.open(Path(__file__).parent / "stored/files/d6211c7-resized.tar.xz") as stored:
         stored.extractall(tmp_path)
     cluster = manage_cluster(Cluster(tmp_path / "data"))
     # Nothing was trained after this resize, so this is the state just before its nodes started.
+    (cluster.directory / "nodes").rename(tmp_path / "stored-nodes")
+    return cluster
+
+
+def test_acceptance_opens_a_resized_cluster_that_never_started(unstarted_cluster, tmp_path):
+    cluster = unstarted_cluster
+    cluster.start(accept_lost_commits=cluster.read_config()["cluster_id"])
+    state = cluster.get_gateway().get_model_state()
+    cluster.stop()
     shutil.rmtree(cluster.directory / "nodes")
+    (tmp_path / "stored-nodes").rename(cluster.directory / "nodes")
+    cluster.start()
+    assert cluster.get_gateway().get_model_state() == state
+
+
+@pytest.mark.xfail(strict=True, raises=FalseDataLossError, reason="d6211c7 wrote no marker")
+def test_resized_cluster_that_an_earlier_release_never_started_opens(unstarted_cluster):
+    cluster = unstarted_cluster
     result = cluster.start(check=False)
     if "holds no node's data" in result.stderr:
         raise FalseDataLossError(result.stderr)
@@ -138,6 +155,30 @@ def test_acceptance_with_an_id_that_only_etcd_has_replaced_is_refused(start_clus
     error = cluster.start(accept_lost_commits=first_id, check=False).stderr
     assert "cannot start" in error
     assert f"has the id {second_id}" in error
+
+
+def test_acceptance_with_the_id_of_another_restore_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    first_id = get_cluster_id(cluster)
+    cluster.stop()
+    nodes_directory = cluster.directory / "nodes"
+    nodes_directory.rename(tmp_path / "backup")
+    witness = nodes_directory / "gateway-0/witness"
+    restored_ids = []
+    for name in ("first", "second"):
+        subprocess.run(["cp", "-a", tmp_path / "backup", nodes_directory], check=True)
+        cluster.start(accept_lost_commits=first_id)
+        restored_ids.append(get_cluster_id(cluster))
+        wait_until(lambda: restored_ids[-1].encode() in witness.read_bytes(), "the id is stored")
+        cluster.stop()
+        nodes_directory.rename(tmp_path / name)
+    (tmp_path / "first").rename(nodes_directory)
+    shutil.rmtree(nodes_directory / "gateway-0")
+    (tmp_path / "second/gateway-0").rename(nodes_directory / "gateway-0")
+    error = get_start_error(cluster, accept_lost_commits=restored_ids[1], start_timeout=60)
+    assert "cannot start" in error
+    assert f"--accept-lost-commits {restored_ids[0]}" in error
+    cluster.start(accept_lost_commits=restored_ids[0])
 
 
 @contextlib.contextmanager

@@ -94,8 +94,13 @@ Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Sup
         return OkStatus();
       }
     }
-    // CheckAcceptedId misses an id that only etcd has.
-    refusal_time = readiness.is_acceptance_refused ? std::min(refusal_time, now) : kDistantFuture;
+    // CheckAcceptedId misses an id that only etcd has, and admits the ids of two histories.
+    const std::string& accepted_id = options.cluster.accepted_cluster_id;
+    const bool needs_other_id = !accepted_id.empty() &&
+                                readiness.detail.contains("--accept-lost-commits") &&
+                                !readiness.detail.contains(accepted_id);
+    refusal_time = readiness.is_acceptance_refused || needs_other_id ? std::min(refusal_time, now)
+                                                                     : kDistantFuture;
     if (refusal_time < now - kAcceptanceRefusalTimeout) {
       return MakeError(StatusCode::kInvalidArgument, "the cluster cannot start: {}",
                        readiness.detail);
