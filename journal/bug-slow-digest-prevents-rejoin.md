@@ -7,5 +7,8 @@
 - **Fix.** The digest runs as a job, so the reader's event loop is free. It now asks for the empty end of the snapshot twice a second, which renews the lease. The allowance stays, for a reader whose digest takes all its cores.
   The source's memory limit still ends the lease of a reader whose job hangs.
 - **Test.** `RecoveryTest.ServerWithASlowDigestRejoinsAfterOneSnapshot` delays the job by 6 s, and fails without the fix. It replaces a test that paused the whole process
-  for 6 s after every snapshot, which a digest does not do. A process that is paused that long loses its lease, as intended.
+  for 6 s after every snapshot, which a digest does not do.
+- **Open: a pause after every snapshot.** A process that is paused that long loses its lease, and copies another snapshot (`ServerThatIsPausedBeyondItsLeaseRejoinsAfterAnotherSnapshot`).
+  If that happens each time, it stays out of the view until the pauses end (`KnownIssueServerThatIsPausedAfterEverySnapshotNeverRejoins`). The source cannot tell a paused reader
+  from a dead one, and a lease holds the old values of every later step in its memory. So any lease must end, and a longer one only needs a longer pause. None was tried.
 - **Cost.** Two small messages a second during the digest. No real server has been seen to exceed the allowance.

@@ -169,6 +169,46 @@ TEST(RecoveryTest, ServerWithASlowDigestRejoinsAfterOneSnapshot) {
   RunScenario({.partition_count = 1}, run_scenario, 1);
 }
 
+// Restarts a server, and pauses its process beyond the lease after each of the first
+// `paused_copy_count` snapshots. Returns whether it is in the view within a minute.
+bool RejoinWithPauses(Simulation& run, int paused_copy_count, int& copy_count) {
+  const NodeId server(2);
+  copy_count = 0;
+  run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+    if (receiver == server && message.snapshot_reply().is_last() &&
+        ++copy_count <= paused_copy_count) {
+      run.cluster.Pause(server, 2 * run.cluster.tuning().max_pause_duration);
+    }
+    return true;
+  });
+  run.cluster.Kill(server, Crash::kPower, 5s);
+  run.scheduler.RunFor(5s);
+  const bool has_rejoined = run.scheduler.RunUntil(
+      [&] { return runtime::ServerSet(run.cluster.decision().record().view()).Contains(server); },
+      60s);
+  run.cluster.set_interceptor(nullptr);
+  return has_rejoined;
+}
+
+TEST(RecoveryTest, ServerThatIsPausedBeyondItsLeaseRejoinsAfterAnotherSnapshot) {
+  const auto run_scenario = [](Simulation& run) {
+    int copy_count = 0;
+    EXPECT_TRUE(RejoinWithPauses(run, /*paused_copy_count=*/1, copy_count));
+    EXPECT_EQ(copy_count, 2);
+  };
+  RunScenario({.partition_count = 1}, run_scenario, 1);
+}
+
+// journal/bug-slow-digest-prevents-rejoin.md
+TEST(RecoveryTest, KnownIssueServerThatIsPausedAfterEverySnapshotNeverRejoins) {
+  const auto run_scenario = [](Simulation& run) {
+    int copy_count = 0;
+    EXPECT_FALSE(RejoinWithPauses(run, /*paused_copy_count=*/INT_MAX, copy_count));
+    EXPECT_GE(copy_count, 4);
+  };
+  RunScenario({.partition_count = 1}, run_scenario, 1);
+}
+
 TEST(RecoveryTest, DiskErrorClearsOnAnIdleCluster) {
   RunScenario({.partition_count = 2, .replica_count = 1}, [](Simulation& run) {
     run.clients.set_producing(false);
