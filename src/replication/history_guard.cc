@@ -20,6 +20,13 @@ Status StoreLostCommit(runtime::Directory& directory,
   return writer.Publish(kFileName);
 }
 
+const wire::EpochStart* FindEpochStartInLog(const LogReplica& log, uint64_t version) {
+  const AppliedBatchTable& table = log.applied_batch_table();
+  const wire::EpochStart* start = FindEpochStart(*log.head(), version);
+  if (start != nullptr || Version(version) >= table.version()) return start;
+  return FindEpochStart(table.lineage(), version);
+}
+
 }  // namespace
 
 std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_view present_id) {
@@ -205,11 +212,7 @@ bool HistoryGuard::ContradictsLog(const wire::RecordId& id) const {
   if (const std::optional<uint64_t> hash = log_.FindHash(Version(id.version()))) {
     return *hash != id.hash();
   }
-  const AppliedBatchTable& table = log_.applied_batch_table();
-  const wire::EpochStart* start = FindEpochStart(*log_.head(), id.version());
-  if (start == nullptr && Version(id.version()) < table.version()) {
-    start = FindEpochStart(table.lineage(), id.version());
-  }
+  const wire::EpochStart* start = FindEpochStartInLog(log_, id.version());
   return start != nullptr && start->id() != id.epoch_id();
 }
 
@@ -217,8 +220,8 @@ bool HistoryGuard::ContradictsLog(const wire::StateId& state) const {
   if (const wire::Record* record = log_.FindRecord(Version(state.version()))) {
     return record->state() != state;
   }
-  const wire::EpochStart* start = FindEpochStart(*log_.head(), state.version());
-  return start != nullptr && start->epoch() != state.attempt().epoch();
+  const wire::EpochStart* start = FindEpochStartInLog(log_, state.version());
+  return start != nullptr && !IsAttemptOfEpoch(state.attempt(), *start);
 }
 
 bool HistoryGuard::IsResolved(const Claim& claim) const {

@@ -5,6 +5,12 @@
 #include "base/bytes.h"
 
 namespace neurocut::replication {
+namespace {
+
+constexpr uint64_t kMaxAttemptCount = uint64_t{1}
+                                      << 40;  // Of one epoch: 34 years at 1,000 a second.
+
+}  // namespace
 
 uint64_t HashRecord(const wire::Record& record) { return HashBytes(record.SerializeAsString()); }
 
@@ -25,6 +31,16 @@ void AppendEpochStart(uint64_t epoch_id, wire::Record& record) {
   start.set_epoch(record.epoch());
   start.set_version(record.version());
   start.set_id(epoch_id);
+}
+
+// The sum stays below runtime::kDivergedStateBit.
+uint64_t GetFirstAttemptNumber(uint64_t epoch_id) { return kMaxAttemptCount + (epoch_id >> 2); }
+
+bool IsAttemptOfEpoch(const wire::AttemptId& attempt, const wire::EpochStart& start) {
+  // Before log format 4, every epoch counted from 1.
+  return attempt.epoch() == start.epoch() &&
+         (attempt.number() < kMaxAttemptCount ||
+          attempt.number() - GetFirstAttemptNumber(start.id()) < kMaxAttemptCount);
 }
 
 void ExtendFullLineage(const wire::Record& record, Lineage& full_lineage) {

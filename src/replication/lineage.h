@@ -28,6 +28,13 @@ wire::RecordId MakeRecordId(const wire::Record& record);
 // Marks `record`, whose version and epoch are set, as the first of its epoch.
 void AppendEpochStart(uint64_t epoch_id, wire::Record& record);
 
+// The attempt numbers of an epoch count up from this value, so that two histories never give one id
+// to different states.
+uint64_t GetFirstAttemptNumber(uint64_t epoch_id);
+
+// Whether the epoch of `start` may have allocated `attempt`.
+bool IsAttemptOfEpoch(const wire::AttemptId& attempt, const wire::EpochStart& start);
+
 // Appends the epochs of `record` that `full_lineage`, which is that of an earlier version, lacks.
 void ExtendFullLineage(const wire::Record& record, Lineage& full_lineage);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/lineage.h"
 #include "runtime/gateway_service.h"
 
 namespace neurocut::training {
@@ -259,10 +260,15 @@ void Coordinator::WithdrawStep() {
   queue_.ReturnBatches(std::exchange(step_, {}));
 }
 
+uint64_t Coordinator::GetEpochId() {
+  if (!epoch_id_) epoch_id_ = environment_.DrawRandomBits();
+  return *epoch_id_;
+}
+
 wire::AttemptId Coordinator::AllocateAttemptId() {
   wire::AttemptId id;
   id.set_epoch(epoch_.value());
-  id.set_number(++attempt_count_);
+  id.set_number(replication::GetFirstAttemptNumber(GetEpochId()) + attempt_count_++);
   return id;
 }
 

@@ -61,6 +61,7 @@ class Coordinator {
   void HandleOverMemoryBudget(const AttemptFailure& failure);
   void SplitStep(std::string_view problem);
   void WithdrawStep();
+  uint64_t GetEpochId();
   wire::AttemptId AllocateAttemptId();
   void StartAttempt(const wire::Record& base, std::span<LoggedBatch> batches);
   // The result is `replayed_state` if there is one, and otherwise the state of the next version.
@@ -117,6 +118,7 @@ class Coordinator {
   std::set<NodeId> full_history_servers_;
   uint32_t timeout_scale_ = 1;
   uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
+  std::optional<uint64_t> epoch_id_;   // Drawn at its first use.
   uint64_t attempt_count_ = 0;
   uint64_t handled_view_change_count_ = 0;
 

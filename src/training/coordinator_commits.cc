@@ -151,7 +151,7 @@ void Coordinator::CommitStep() {
 void Coordinator::Commit(wire::Record record) {
   record.set_epoch(epoch_.value());
   if (!head_ || head_->epoch() != record.epoch()) {
-    replication::AppendEpochStart(environment_.DrawRandomBits(), record);
+    replication::AppendEpochStart(GetEpochId(), record);
   }
   if (election_.accepted_loss().epoch() != 0) {
     *record.mutable_accepted_loss() = election_.accepted_loss();

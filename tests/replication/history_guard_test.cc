@@ -128,6 +128,39 @@ TEST_F(HistoryGuardTest, ChecksAnOlderRecordByTheFullLineage) {
   EXPECT_TRUE(guard_.lost_commit());
 }
 
+TEST_F(HistoryGuardTest, NamesALostStateThatPrecedesTheLogByItsAttemptNumber) {
+  constexpr uint64_t kKeptEpochId = uint64_t{1} << 60;
+  constexpr uint64_t kLostEpochId = uint64_t{1} << 61;
+  const wire::Record old_record = MakeSuccessor(head_, kKeptEpochId);
+  wire::Record record = old_record;
+  AppliedBatchTable table{Version()};
+  for (int index = 0; index < kMaxLineageSize; ++index) {
+    record = MakeSuccessor(record, 3 + index);
+    table.ApplyRecord(record, {});
+  }
+  log_.InstallAppliedBatchTable(table.MakeSnapshot());
+  log_.AddRecord(record);
+
+  wire::ServerStatus status;
+  wire::AcceptedLoss& loss = *status.mutable_seen_record()->mutable_accepted_loss();
+  loss.set_epoch(1'000'000);
+  loss.set_first_version(record.version() + 1);
+  guard_.ObserveAcceptedLoss(loss);
+  wire::StateId& state = *status.add_checkpoints()->mutable_state();
+  state.set_version(old_record.version());
+  state.mutable_attempt()->set_epoch(old_record.epoch());
+  const auto is_kept = [&](uint64_t attempt_number) {
+    state.mutable_attempt()->set_number(attempt_number);
+    return guard_.CheckServer(NodeId(0), status);
+  };
+  EXPECT_TRUE(is_kept(GetFirstAttemptNumber(kKeptEpochId)));
+  EXPECT_TRUE(is_kept(GetFirstAttemptNumber(kKeptEpochId) + 7));
+  EXPECT_TRUE(is_kept(7));  // As an earlier release numbered it.
+  EXPECT_FALSE(is_kept(GetFirstAttemptNumber(kLostEpochId) + 7));
+  EXPECT_FALSE(is_kept(GetFirstAttemptNumber(0) + 7));
+  EXPECT_FALSE(guard_.lost_commit());
+}
+
 TEST(LineageTest, FullLineageHasEachOfTheNewestEpochsOnce) {
   Lineage lineage;
   wire::Record record;

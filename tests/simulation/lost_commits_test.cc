@@ -1,6 +1,7 @@
 // All controllers return with old disks, while some other node has seen later commits.
 #include <gmock/gmock.h>
 
+#include "replication/lineage.h"
 #include "tests/simulation/scenario.h"
 #include "tests/support/random_network.h"
 
@@ -286,6 +287,24 @@ TEST_P(LostCommitsTest, LateServerHasOnlyItsCheckpointsAndKeepsThem) {
   scheduler_.RunFor(2s);
   ExpectStop("server-2");
   EXPECT_TRUE(cluster_.GetMachine(NodeId(2)).disk.CopyImage() == checkpoints);
+}
+
+// After an accepted loss, a server's states are all that tells which history they belong to.
+TEST_P(LostCommitsTest, StatesOfForksWithTheSameEpochNumberAreDistinct) {
+  LoseCommits(cluster_.ListNodes());  // The backup is current, so this only starts an epoch.
+  ForkWithout(NodeId(2), 1, 5s, 30s);
+  uint64_t contradicting_report_count = 0;
+  cluster_.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
+    if (sender != NodeId(2) || !message.has_server_status()) return true;
+    wire::ServerStatus& status = *message.mutable_server_status();
+    status.clear_seen_record();
+    const auto* start = replication::FindEpochStart(GetHead(), status.state().version());
+    contradicting_report_count += start->epoch() != status.state().attempt().epoch();
+    return true;
+  });
+  scheduler_.RunFor(3s);
+  ExpectStop("server-2");
+  EXPECT_EQ(contradicting_report_count, 0) << "the epoch number alone shows the fork";
 }
 
 TEST(LostCommitsScenarioTest, RestoringTheNewestDisksResumesWithEveryPromiseKept) {
