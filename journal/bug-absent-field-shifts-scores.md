@@ -5,7 +5,7 @@ Found by a model testing the documented caveats.
 - **How it shows.** On synthetic sales whose fraud shows only in the ratio of two fields, rows without one of them get a mean score of 0.42, and complete rows 0.031.
   The finder measured up to 26 times. The scores equal the reference.
 - **Cause.** An absent field sets no input. A model that never trained on that has nothing to cancel the other field's large weights.
-- **Why it is open.** Dropping fields in training failed, as below. Required fields would refuse every score during an upstream outage, and were not tried.
+- **Why it is open.** Dropping fields in training and required fields both failed, as below.
 - **Test.** `test_absent_field_keeps_the_mean_score` in `tests/system/test_known_learning_issues.py` is a strict expected failure.
 
 ## Failed attempt: drop fields in training
@@ -23,3 +23,18 @@ The ratio is the mean score without the value or the quantity, whichever is larg
 
 At a share of 0.1, where the finder had measured a ratio of at most 1.45, the test's ratio is still over its limit of 2. The loss of
 complete rows, the usual case, is then 81% and 26% higher. The change was not made.
+
+## Failed attempt: required fields
+
+In a patched build, `draft` listed each field without an absent value as required, and gateways answered 400 to a row without one. The test then passed.
+Each real table was drafted and trained on four fifths of its rows, once. The figures are the mean score without a field over that of complete rows, for about 3,000 other rows.
+
+| Table | Refused | Still scored |
+|---|---|---|
+| Audited sales, shuffled | Salesperson 1.14, product 1.48 | Quantity 2.8, value 3.1 |
+| The same, trained on complete rows only | Salesperson 1.15, product 1.49, quantity 3.5, value 2.8 | |
+| 60,000 simulated payments of the Fraud Detection Handbook | All four fields, 0.9 to 1.1 | |
+
+186 of the 15,732 sales lack a quantity or a value, so the two fields that shift scores were not required, and only the harmless ones were. Where all were required,
+`score` failed on the rest of the table, of which 37 rows were incomplete. Those rows are the ones that need a score: 38% of the incomplete sales are fraud, against 8% of all.
+`d6211c7` documents that an absent field sets no input, so its programs would fail with any newly drafted model. The change was not made.

@@ -22,5 +22,12 @@ A batch may have five keys for each row. `train` needs 8 more bytes for each row
 A few matches are what restarting row numbers give. A row with one equal and one changed id column looks like a recurring payment with a new transaction id.
 `test_ids_beside_a_dropped_id_column_or_without_a_name_are_learned_once` shows that dropping one of several id columns hides the others.
 
+**Failed attempts** for those cases. Each passed its cases of the two tests, and stopped a daily job whose rows were all new. Without the attempt, none of those files is refused.
+
+| Attempt | Refused |
+|---|---|
+| One match of fields and ids refuses a file | 12 of 20 files of 2,000 payments of the Fraud Detection Handbook, with the terminal as the only field, a date, and receipt numbers that restart at 100,001. With the amount as a field too, none. |
+| A row stores a key for each id column | 10 of 11 generated files with an account, a new transaction id and 50 renewals. |
+
 The first version read one value past the end of a column when an interrupted file had no new rows. The bounds checks of the sanitizer build
 found that in three tests, such as `InterruptedRunListsRowsThatDifferOnlyInNestedValues`.

@@ -21,3 +21,6 @@ that are older than the version or have only the batch's tag. For a batch of 100
 **Open without ids.** Such rows are repeats only in runs of 8 or in large numbers, and one batch may hold fewer. Unique keys would stop two independent files at their first equal row,
 and [equal rows are normal](file-producer-ids.md#limits-that-no-design-removes) there. The same holds for rows whose other columns differ. The search at the end of a run still reports
 them. `KnownIssueConcurrentRunsWithoutIdsLearnAnExtractTwice` is an expected failure.
+
+**Failed attempt without ids.** The keys of the windows were made unique instead. That learned the test's extract once, but batches in flight can stop both runs within the overlap, and the gaps between
+their batches are then too short for a window. In 3 of 20 trials on a real cluster, following the advice learned 3 rows twice, with exit code 0 and no report. The change was not made, because it turns a reported error into a silent one.

@@ -11,4 +11,5 @@ because a later run with a new `--producer-id` may have had new events.
 
 **Cost.** A rerun queries one key for each row of the last part. For 200,000 rows on a loaded machine, it took 1.5 to 1.7 s instead of 0.5 to 0.6 s.
 
-**Limit.** A complete part is not searched again once rows follow it, because the rules depend on the whole file. The rows are [still learned twice](bug-concurrent-runs-share-rows.md).
+**Limit.** A complete part is not searched again once rows follow it, because the rules depend on the whole file (`KnownIssueGrownFileOmitsTheOverlapOfARunKilledAtItsEnd`).
+In every case the rows are [still learned twice](bug-concurrent-runs-share-rows.md).

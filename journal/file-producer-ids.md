@@ -129,7 +129,8 @@ In one of two runs of 6.5 million rows the coordinator changed once, while other
 - **Rows without ids.** Take a file that ends in five rows, and a next one that starts with five equal rows. They may be the same events or
   later ones, and the bytes are the same. Any rule errs in one of the two cases. Refusing every equal row would refuse nearly every file: with 10^8 combinations
   of fields, 10,000 new rows share about 100 with a million earlier ones. So without ids only a number of equal rows that chance does not explain is evidence.
-  `test_a_short_overlap_without_ids_is_learned_once` shows it.
+  A build that refused every equal row refused all 57 files of 100 audited sales of Luis Torgo's DMwR that follow the first 10,000. The present rules refuse 9, for their runs of equal rows.
+  `test_a_short_overlap_without_ids_is_learned_once` shows the overlap.
 - **Old rows.** Telling every earlier row from a new one takes memory in proportion to the rows. A controller's memory has a bound, so keys expire.
   `KnownIssueExtractIsLearnedTwiceAfterItsRowKeysExpire` shows it; [the proof](bug-expired-row-keys.md) has the figures.
 - **Runs of the releases.** They stored one hash of each whole run, and batch hashes for 5 minutes. A window without the run's first row cannot

@@ -67,6 +67,24 @@ class TrainIdentityTest : public api::GatewayFixture {
     ASSERT_TRUE(BlockingClient({GetEndpoint()}).Post("/v1/train", body).ok());
   }
 
+  // Applies `batch_count` batches of 1,000 rows, of which a concurrent run sends lines 202 to 501
+  // first. Returns the file's text.
+  std::string InterruptOverlappingRun(uint64_t batch_count) {
+    const uint64_t first_index = 1000 * batch_count;
+    bool has_other_run = false;
+    const auto start_other_run = [&](const TrainSummary&) {
+      if (std::exchange(has_other_run, true)) return;
+      EXPECT_TRUE(TrainText(FormatRows(0) + FormatReversedRows(300, first_index + 200)).ok());
+      std::deque<StatusCode> outcomes(batch_count, kOk);
+      outcomes.push_back(kPermissionDenied);
+      service.SetOutcomes(outcomes);
+    };
+    std::string text = FormatRows(1000, first_index);
+    EXPECT_FALSE(TrainText(text, {.max_rows_in_flight = 100, .on_progress = start_other_run}).ok());
+    service.SetOutcomes({});
+    return text;
+  }
+
   size_t CountAppliedRows() { return service.GetAppliedLogits().size(); }
 
   std::string notes;
@@ -677,21 +695,18 @@ TEST_F(TrainIdentityTest, LaterPartsOfALongerCopyAreNoConcurrentOverlap) {
 TEST_F(TrainIdentityTest, RerunReportsTheConcurrentOverlapOfAKilledRun) {
   // The run ends within the overlap, after it, or after its last batch.
   for (const uint64_t batch_count : {4, 7, 10}) {
-    const uint64_t first_index = 1000 * batch_count;
-    bool has_other_run = false;
-    const auto start_other_run = [&](const TrainSummary&) {
-      if (std::exchange(has_other_run, true)) return;
-      EXPECT_TRUE(TrainText(FormatRows(0) + FormatReversedRows(300, first_index + 200)).ok());
-      std::deque<StatusCode> outcomes(batch_count, kOk);
-      outcomes.push_back(kPermissionDenied);
-      service.SetOutcomes(outcomes);
-    };
-    const std::string text = FormatRows(1000, first_index);
-    ASSERT_FALSE(TrainText(text, {.max_rows_in_flight = 100, .on_progress = start_other_run}).ok());
+    const std::string text = InterruptOverlappingRun(batch_count);
     EXPECT_THAT(GetMessage(TrainText(text).status()),
                 HasSubstr(fmt::format("sent lines 202 to {}, so the model has those twice",
                                       batch_count == 4 ? 401 : 501)));
   }
+}
+
+// An expected failure: the second run should report 300 rows.
+TEST_F(TrainIdentityTest, KnownIssueGrownFileOmitsTheOverlapOfARunKilledAtItsEnd) {
+  const std::string text = InterruptOverlappingRun(/*batch_count=*/10);
+  EXPECT_EQ(TrainText(text + FormatMoreRows(1, 0)).status(), OkStatus());
+  EXPECT_EQ(CountAppliedRows(), 1301);
 }
 
 TEST_F(TrainIdentityTest, RerunDoesNotReportALaterRunAsConcurrent) {
