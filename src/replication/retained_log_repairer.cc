@@ -89,7 +89,10 @@ void RetainedLogRepairer::RequestBlocks() {
     });
   }
   // A repeated request keeps its id, so that a slow reply still counts.
-  if (request_id_ == 0) request_id_ = environment_.DrawRandomBits() | 1;
+  if (request_id_ == 0) {
+    request_id_ = environment_.DrawRandomBits() | 1;
+    first_send_time_ = environment_.GetTime();
+  }
   request.set_action(wire::ExportRequest::READ_LOG);
   request.set_request_id(request_id_);
   environment_.Send(source_->node, message);
@@ -100,6 +103,10 @@ void RetainedLogRepairer::HandleReply(NodeId peer, const wire::ExportReply& repl
     return;
   }
   request_id_ = 0;
+  const runtime::Tuning& tuning = environment_.tuning();
+  reply_timeout_ =
+      std::min(std::max(2 * (environment_.GetTime() - first_send_time_), tuning.GetReplyTimeout()),
+               tuning.session_timeout);
   HandleBlocks(reply.log());
 }
 

@@ -70,8 +70,10 @@ class RetainedLogRepairer {
   std::map<uint64_t, uint64_t> missing_versions_;  // The first of each range, by its last.
   std::optional<Source> source_;
   uint64_t request_id_ = 0;  // Of the read that awaits a peer's reply, or 0.
-  // It doubles with each timeout, since a reply has a megabyte or more and a link may be slow.
+  // It doubles with each timeout, since a reply has a megabyte or more and a link may be slow. A
+  // reply sets it to twice the time since the first send of its request.
   Duration reply_timeout_ = environment_.tuning().GetReplyTimeout();
+  TimePoint first_send_time_;
   std::string last_read_error_;
   bool has_running_job_ = false;
   TimePoint next_request_time_ = kDistantPast;

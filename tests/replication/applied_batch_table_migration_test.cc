@@ -99,5 +99,17 @@ TEST_F(AppliedBatchTableMigrationTest, OnlyProducersOfAnExportAreUnrecorded) {
             std::vector({ProducerState::UNRECORDED, ProducerState::NONE, ProducerState::NONE}));
 }
 
+// Open bug: journal/bug-migrated-pages-differ.md. Invert the test once it is fixed.
+TEST_F(AppliedBatchTableMigrationTest, KnownIssueControllersMigrateOnePageToDifferentPages) {
+  const wire::AppliedBatchTableSnapshot original = snapshot_;
+  Migrate();
+  const uint64_t page_hash = snapshot_.page_hashes(0);
+  // Another controller stored its table after the oldest idempotency record had expired.
+  snapshot_ = original;
+  snapshot_.set_version(200);
+  snapshot_.mutable_idempotency_records()->erase(0, sizeof(IdempotencyRecord));
+  EXPECT_EQ(Migrate().FindPage(page_hash), nullptr);
+}
+
 }  // namespace
 }  // namespace neurocut::replication

@@ -43,8 +43,10 @@ Replies ReadRetainedFiles(runtime::Directory& directory) {
 }
 
 // Passes a peer's `replies` to a controller with a new disk. Returns a reply for each of its files.
-// Each reply takes `transfer_time`, during which no heartbeat arrives.
-Replies CopyToNewDisk(Replies replies, Duration transfer_time = 0s) {
+// Each reply takes `transfer_time`, during which no heartbeat arrives. `loss_counts`, if not empty,
+// has the number of lost requests before each reply, and the copy then gets 45 s.
+Replies CopyToNewDisk(Replies replies, Duration transfer_time = 0s,
+                      std::vector<int> loss_counts = {}) {
   const runtime::Topology topology{.controller_count = 3};
   FakeEnvironment environment(topology, topology.GetController(0));
   simulation::SimulatedDisk disk;
@@ -73,11 +75,12 @@ Replies CopyToNewDisk(Replies replies, Duration transfer_time = 0s) {
     }
   };
   advance_controller();
-  for (int round = 0; round < 10; ++round) {
+  for (int round = 0; round < (loss_counts.empty() ? 10 : 45); ++round) {
     for (const auto& [receiver, message] : environment.TakeMessages()) {
       environment.AdvanceTime(transfer_time);
       advance_controller();
       const uint64_t index = message.export_request().log_read().cursor().file_number();
+      if (!loss_counts.empty() && loss_counts.at(index)-- > 0) continue;
       wire::ExportReply reply;
       reply.set_request_id(message.export_request().request_id());
       *reply.mutable_log() = replies.at(index);
@@ -87,6 +90,10 @@ Replies CopyToNewDisk(Replies replies, Duration transfer_time = 0s) {
       peers.ObserveHeartbeat(peer, wire::Heartbeat());
       advance_controller();
     }
+    if (loss_counts.empty()) continue;
+    environment.AdvanceTime(1s);
+    peers.ObserveHeartbeat(peer, wire::Heartbeat());
+    advance_controller();
   }
   return ReadRetainedFiles(disk);
 }
@@ -111,6 +118,11 @@ TEST(RetainedLogRepairerTest, RecordThatMayPrecedeASegmentDoesNotExpireIt) {
 
 TEST(RetainedLogRepairerTest, CopyCompletesIfEachReplyOutlastsTheFirstTimeout) {
   EXPECT_EQ(CountRecords(CopyToNewDisk({MakeReply({}, true), MakeReply({11}, false)}, 5s)), 1);
+}
+
+TEST(RetainedLogRepairerTest, TimeoutShrinksAfterAFastReply) {
+  const Replies replies = {MakeReply({}, true), MakeReply({}, false), MakeReply({11}, false)};
+  EXPECT_EQ(CountRecords(CopyToNewDisk(replies, 0s, {5, 0, 1})), 1);
 }
 
 }  // namespace
