@@ -13,7 +13,13 @@ constexpr uint64_t kNeuronsPerChunk = 4096;
 // The cells in the non-empty range [begin, end).
 std::vector<Cell> ReadCells(const ParameterReader& reader, const UndoTable& undo_table,
                             ParameterIndex begin, ParameterIndex end) {
-  std::vector<Cell> cells(reader.store().cells.data() + begin, reader.store().cells.data() + end);
+  const CellStore& store = reader.store();
+  LineVerifier verifier;
+  for (size_t index = begin - begin % kCellsPerLine; index < end; index += kCellsPerLine) {
+    store.cells.AddLineTo(verifier, index);
+  }
+  store.RecordCheck(verifier.VerifyLines() && reader.VerifyOldValues(begin, end));
+  std::vector<Cell> cells(store.cells.data() + begin, store.cells.data() + end);
   reader.VisitOldValues(begin, end,
                         [&](Change change) { cells[change.index - begin].value = change.value; });
   undo_table.RestoreValues(begin, cells);

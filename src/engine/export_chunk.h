@@ -32,7 +32,7 @@ uint64_t CountExportChunks(const CellStore& store);
 
 // Reads the version before the first step in `undo_table`, which must have every step from there to
 // the version of `reader`. Returns an empty chunk unless chunk_index <
-// CountExportChunks(reader.store()).
+// CountExportChunks(reader.store()). The result is invalid if the store is_corrupt() afterward.
 ExportChunk ReadExportChunk(const ParameterReader& reader, const UndoTable& undo_table,
                             uint64_t chunk_index);
 

@@ -151,6 +151,7 @@ bool ExportSource::ServeRead(bool is_idle) {
     const engine::ExportChunk chunk =
         engine::ReadExportChunk(partition.OpenVersion(lease.merged_state->version()),
                                 lease.undo_table, request.chunk_index());
+    if (partition.is_corrupt()) return true;  // The gateway asks another replica.
     reply.set_chunk_count(engine::CountExportChunks(partition.store()));
     reply.set_neuron_chunk_count(engine::CountNeuronChunks(partition.store()));
     reply.mutable_neurons()->assign(ViewBytes(chunk.neurons));

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "engine/export_chunk.h"
 #include "model/directory/sorted_parts.h"
+#include "roles/server_node.h"
 #include "runtime/record_parameters.h"
 #include "tests/simulation/admin_scenario.h"
 
@@ -99,6 +100,20 @@ TEST(ExportTest, ContinuesOnTheLastReplicaAndGateway) {
       run.ExpectHealth();
       ExpectExportedVersion(run, start);
     }
+  });
+}
+
+TEST(ExportTest, ContinuesOnAnotherReplicaAfterABitFlip) {
+  RunScenario({.replica_count = 2}, [](Simulation& run) {
+    const wire::ExportReply start = CallExport(run, {}).value();
+    run.scheduler.RunFor(1s);
+    run.clients.set_producing(false);
+    run.scheduler.RunFor(3s);
+    auto& server = static_cast<roles::ServerNode&>(run.cluster.GetNode(NodeId(0)));
+    auto& store = const_cast<engine::CellStore&>(server.replica().partition().store());
+    store.cells[store.GetNeuronCell(0)].key ^= 1;
+    ExpectExportedVersion(run, start);
+    run.clients.set_producing(true);
   });
 }
 

@@ -279,7 +279,13 @@ StatusOr<model::ModelFile> WriteExport(std::vector<Endpoint> endpoints,
   std::move(release_lease).Invoke();
   // Compares the written parameters with the record's digest. These threads never wait for a
   // server, so more of them would starve the nodes on this machine.
-  return writer.Finish(std::clamp<size_t>(CountAvailableCores() / 4, 1, limits.thread_count));
+  StatusOr<model::ModelFile> result =
+      writer.Finish(std::clamp<size_t>(CountAvailableCores() / 4, 1, limits.thread_count));
+  if (!absl::IsDataLoss(result.status())) return result;
+  return MakeError(StatusCode::kDataLoss,
+                   "the exported parameters do not have the digest of version {}, so a server's "
+                   "memory or this disk has corrupted them; export again",
+                   start.record().version());
 }
 
 StatusOr<model::ModelFile> ExportNetwork(const std::vector<Endpoint>& endpoints,
