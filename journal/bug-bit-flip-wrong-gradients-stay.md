@@ -13,7 +13,7 @@ A checkpoint now becomes the fallback only once every server that has trained ha
 nothing about the other trainers. Bad memory could now cause one outage after another, so a process with a second error stays out of the view if its group has another.
 
 [Line checksums](bug-bit-flip-wrong-scores.md) now keep a flipped bit in a replica from giving wrong gradients (`BitFlipTest`).
-Not covered after an error that they miss: an export that ends, or a rollback that commits, before the scan finds the error; a corrupt process that ends before its scan finds the error; one that is out of contact for more than 10 checkpoint intervals;
+Not covered after an error that they miss: an export that ends before the scan finds the error; a corrupt process that ends before its scan finds the error; one that is out of contact for more than 10 checkpoint intervals;
 the loss of both that process and the
 coordinator during the replay; and a fallback without any copy, in whose place the newest checkpoint is used.
 
@@ -23,8 +23,7 @@ score. `IdleClusterNeedsNoRecovery` keeps the old requirement where nothing has 
 
 **Snapshots.** A rollback to a snapshot of a wrong version used to restore its wrong gradients. A correction now compares each snapshot's digest with the replayed one, and lists
 those that differ in `Record.wrong_snapshot_versions`. They show as `unavailable`, and a rollback to one is refused with the cause. They are not deleted, since a later replay could show that the first one was wrong.
-`RollbackIsRefusedOnlyForASnapshotOfAWrongVersion` fails without this. `WrongGradientsStayIfARollbackPrecedesTheScan` shows the remaining case: no replay crosses a rollback.
-A rollback would have to wait for a scan on every trainer, which was not tried.
+`RollbackIsRefusedOnlyForASnapshotOfAWrongVersion` fails without this. A rollback [waits for the scan](bug-rollback-precedes-scan.md).
 
 A snapshot file that a server withdrew for a memory error
 is offered again after a restart. `WithdrawnSnapshotTest` shows that a rollback then restores it if it is intact, and otherwise is refused and changes nothing.

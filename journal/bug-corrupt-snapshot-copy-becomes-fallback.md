@@ -17,8 +17,4 @@ After a plain restart the cluster stayed in `restoring`: the checkpoint and the 
 **Tests.** `SnapshotDetectsTheErrorOrGivesTheIntactChunk`, `FlippedBitEntersNoSnapshot` and `CopiedSnapshotTest` fail without the fix. The original reproduction passes with 1 and 2 replicas.
 
 **Cost.** Reading an increment takes 5.9 to 7.3 ns a cell, and took 4.3 to 6.4 (`step_benchmark`, the small stand-in, six rounds each on a busy machine).
-A server that restarts in an idle cluster and copies a peer's state writes one full checkpoint. A model testing the fix found that it stays `lagging` while its disk
-lacks that space (`IdleRestartNeedsSpaceForACheckpoint`). The fix stays, because the old bug lost the model.
-
-**Still open.** Only a state that is in memory can be written again. If the checksums miss an error (one in 65,536 of several bits) and training continues, a snapshot keeps it and stays `replicated`.
-The model is intact, but the rollback fails: `SnapshotKeepsAnErrorThatTheChecksumsMissIfTrainingContinues`, which the rewrite does not fix. Verifying the file would need its digest, and so a load of the partition.
+Two later fixes cover [the disk space of an idle restart](bug-idle-restart-needs-checkpoint-space.md) and [older snapshots](bug-snapshot-keeps-memory-error.md).

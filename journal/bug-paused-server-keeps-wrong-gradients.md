@@ -20,3 +20,10 @@ Controllers keep 100 s more of log after a server dies, at the default interval.
 
 **Open.** Two `KnownIssueTest` cases in the same file show that the wrong gradients stay if the process ends before its scan, or is absent for longer than the fallback waits.
 The first leaves no evidence: only a replay after every crash of a trainer would cover it, and that would refuse scores on each ordinary crash.
+
+**Attempt.** One build replayed from the fallback whenever a server reported a new process, and awaited an absent server without a limit. It removed the wrong gradients in both tests.
+But the log was no longer trimmed: `DeadServerDelaysTheFallbackForALimitedTime`, `ServerInARestartLoopDelaysTheFallbackForALimitedTime` and `LogIsTrimmedWhileTwoServersRestartInTurn` failed.
+
+**Why no rule of the coordinator can fix them.** Each row's gradients are computed once, so the other nodes see the same messages whether an absent trainer's memory was intact or not, apart from values that they cannot check without recomputing them.
+They must therefore treat every crash and every absence alike. Keeping the log for a server that may never return fills the disk and stops commits. Replaying refuses scores for as long as a recovery takes.
+Both break the promise that one failed server stops nothing. What remains is computing every training pass on two replicas, which halves the training capacity, and was not built.

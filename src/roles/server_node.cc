@@ -31,11 +31,11 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
       router_(environment_, graph_, roles_, stalls_),
       state_source_(environment_, replica_),
       export_source_(environment_, replica_),
+      checkpoint_store_(environment_, checkpoints, [this] { RequestStatus(); }),
       synchronizer_(
-          environment_, network, replica_, export_source_, thread_count,
+          environment_, network, replica_, checkpoint_store_, export_source_, thread_count,
           [this] { return scrubber_.CheckBeforeOverwrite(); }, [this] { ReleaseReplica(); },
           [this] { RequestStatus(); }, std::move(on_loaded)),
-      checkpoint_store_(environment_, checkpoints, [this] { RequestStatus(); }),
       checkpoint_writer_(environment_, replica_, checkpoint_store_),
       snapshot_copier_(environment_, checkpoint_store_),
       rollback_(environment_, network, replica_, [this] { RequestStatus(); }),
@@ -310,6 +310,9 @@ void ServerNode::SendStatus() {
   status.set_is_writing_checkpoint(checkpoint_writer_.is_writing());
   for (const Version version : checkpoint_writer_.sent_versions()) {
     status.add_sent_checkpoint_versions(version.value());
+  }
+  for (const Version version : checkpoint_writer_.own_versions()) {
+    status.add_own_checkpoint_versions(version.value());
   }
   status.set_scrubbed_checkpoint_version(scrubber_.GetScrubbedCheckpointVersion().value());
   status.set_scrubbed_state_version(scrubber_.GetScrubbedStateVersion().value());

@@ -81,8 +81,8 @@ class ServerNode final : public runtime::Node {
   training::TrainingRouter router_;
   state::StateSource state_source_;
   state::ExportSource export_source_;
-  state::Synchronizer synchronizer_;
   state::CheckpointStore checkpoint_store_;
+  state::Synchronizer synchronizer_;
   state::CheckpointWriter checkpoint_writer_;
   state::SnapshotCopier snapshot_copier_;
   state::RollbackPreparer rollback_;

@@ -30,16 +30,23 @@ void CheckpointReader::SendRequest() {
 void CheckpointReader::HandleReply(wire::SnapshotReply& reply) {
   if (reply.transfer_id() != request_.snapshot_request().transfer_id()) return;
   deadline_ = reply.has_state() ? kDistantFuture : kDistantPast;
-  if (reply.has_state()) chunk_ = std::move(reply);
+  if (!reply.has_state()) return;
+  request_.mutable_snapshot_request()->set_chain_id(reply.chain_id());
+  chunk_ = std::move(reply);
 }
 
 std::optional<wire::SnapshotReply> CheckpointReader::TakeChunk() {
   if (chunk_ && !chunk_->is_last()) {
     request_.mutable_snapshot_request()->set_cursor(chunk_->next_cursor());
-    request_.mutable_snapshot_request()->set_first_file_version(chunk_->first_file_version());
     SendRequest();
   }
   return std::exchange(chunk_, std::nullopt);
+}
+
+void CheckpointReader::ReportDamage(const Status& error) const {
+  wire::Envelope message = request_;
+  message.mutable_snapshot_request()->mutable_damage_report()->assign(GetMessage(error));
+  environment_.Send(source_, message);
 }
 
 }  // namespace neurocut::state

@@ -16,6 +16,7 @@ class CheckpointReader {
                    const wire::StateId& state, std::span<const uint32_t> sources);
 
   NodeId source() const { return source_; }
+  PartitionId partition() const { return PartitionId(request_.snapshot_request().partition()); }
   // Whether the source has refused a request, or has not answered it in time.
   bool HasFailed() const { return environment_.GetTime() >= deadline_; }
 
@@ -23,6 +24,8 @@ class CheckpointReader {
   void HandleReply(wire::SnapshotReply& reply);
   // Returns the next chunk if it has arrived.
   std::optional<wire::SnapshotReply> TakeChunk();
+  // Makes the source stop offering the copy that it has sent, unless it has replaced that since.
+  void ReportDamage(const Status& error) const;
 
  private:
   void SendRequest();

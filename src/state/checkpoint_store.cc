@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/random.h"
+
 namespace neurocut::state {
 namespace {
 
@@ -51,10 +53,18 @@ bool CheckpointStore::Holds(PartitionId partition, const wire::StateId& state) c
   return !FindChain(partition, state).empty();
 }
 
+bool CheckpointStore::HasPendingWrite(PartitionId partition, Version version) const {
+  return std::ranges::any_of(streams_, [&](const auto& stream) {
+    return stream.second.is_write_pending &&
+           GetKey(stream.second.file->header()) == Key(partition, version);
+  });
+}
+
 std::optional<uint64_t> CheckpointStore::FindStreamId(PartitionId partition,
                                                       const wire::StateId& state) const {
   const std::vector<const File*> chain = FindChain(partition, state);
-  return chain.empty() ? std::nullopt : chain.back()->stream_id;
+  if (chain.empty()) return std::nullopt;
+  return chain.back()->header.stream_id();
 }
 
 Version CheckpointStore::GetNewestVersion(PartitionId partition) const {
@@ -78,6 +88,7 @@ void CheckpointStore::ListCheckpoints(
     wire::HeldCheckpoint& checkpoint = *output.Add();
     checkpoint.set_partition(file.header.partition());
     *checkpoint.mutable_state() = file.header.state();
+    checkpoint.set_stream_id(file.header.stream_id());
     for (const File* link : chain) {
       checkpoint.set_byte_count(checkpoint.byte_count() + link->byte_count);
     }
@@ -88,7 +99,8 @@ void CheckpointStore::HandleWrite(NodeId writer, wire::CheckpointWrite& write) {
   const uint64_t stream_id = write.stream_id();
   if (write.is_poll()) return HandlePoll(writer, stream_id);
   if (write.has_header() && is_scanned_) {
-    const wire::CheckpointHeader& header = write.header();
+    wire::CheckpointHeader& header = *write.mutable_header();
+    header.set_stream_id(stream_id);
     if (!header.has_parent() || (header.parent().version() < header.state().version() &&
                                  Holds(PartitionId(header.partition()), header.parent()))) {
       streams_[stream_id].file =
@@ -127,7 +139,7 @@ void CheckpointStore::FinishWrite(NodeId writer, uint64_t stream_id, bool is_las
     DiscardStream(stream_id);
   } else if (is_last) {
     const wire::CheckpointHeader& header = stream->second.file->header();
-    files_[GetKey(header)] = {header, stream->second.file->byte_count(), stream_id};
+    files_[GetKey(header)] = {header, stream->second.file->byte_count()};
     has_disk_error_ = false;
     streams_.erase(stream);
     report_change_();
@@ -144,27 +156,25 @@ void CheckpointStore::Acknowledge(NodeId writer, uint64_t stream_id, bool is_fai
 
 void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request) {
   const auto chain = FindChain(PartitionId(request.partition()), request.state());
+  uint64_t chain_id = 0;
+  for (const File* file : chain) chain_id = CombineHashes(chain_id, file->header.stream_id());
+  const bool is_replaced = request.has_chain_id() && request.chain_id() != chain_id;
   if (!request.damage_report().empty()) {
-    if (chain.empty()) return;
+    if (chain.empty() || is_replaced) return;
     return ReportDamage(GetKey(chain.back()->header), absl::DataLossError(request.damage_report()));
   }
   wire::Envelope message;
   message.mutable_snapshot_reply()->set_transfer_id(request.transfer_id());
   const uint64_t file_index = request.cursor() >> kOffsetBits;
-  if (file_index >= chain.size()) return environment_.Send(reader, message);
-  const uint64_t first_file_version = chain.front()->header.state().version();
-  if (request.has_first_file_version() && request.first_file_version() != first_file_version) {
-    return environment_.Send(reader, message);
-  }
-  message.mutable_snapshot_reply()->set_first_file_version(first_file_version);
+  if (file_index >= chain.size() || is_replaced) return environment_.Send(reader, message);
+  message.mutable_snapshot_reply()->set_chain_id(chain_id);
   const wire::CheckpointHeader& header = chain[file_index]->header;
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskRead,
       [&directory = directory_, header, offset = request.cursor() - (file_index << kOffsetBits)] {
         return storage::ReadCheckpointChunk(directory, header, offset);
       },
-      [this, reader, message = std::move(message), key = GetKey(header),
-       newest = chain.back()->header,
+      [this, reader, message = std::move(message), header, newest = chain.back()->header,
        file_index](StatusOr<storage::CheckpointChunk> chunk) mutable {
         wire::SnapshotReply& reply = *message.mutable_snapshot_reply();
         if (chunk.ok()) {
@@ -174,12 +184,17 @@ void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotR
           reply.set_chunk(std::move(chunk->bytes));
           reply.set_next_cursor((file_index + (ends_file ? 1 : 0)) << kOffsetBits |
                                 chunk->next_offset);
-          reply.set_is_last(ends_file && key == GetKey(newest));
+          reply.set_is_last(ends_file && GetKey(header) == GetKey(newest));
         } else {
-          ReportDamage(key, chunk.status());
+          HandleReadError(header, chunk.status());
         }
         environment_.Send(reader, message);
       });
+}
+
+void CheckpointStore::HandleReadError(const wire::CheckpointHeader& header, const Status& error) {
+  const Key key = GetKey(header);
+  if (IsListed(header) && !HasPendingWrite(key.first, key.second)) ReportDamage(key, error);
 }
 
 // The file stays on the disk for an operator, but is no longer offered.
@@ -237,10 +252,7 @@ void CheckpointStore::ScrubNextChunkIfDue() {
       [this](const StatusOr<storage::CheckpointChunk>& chunk) {
         next_scrub_time_ = environment_.GetTime() + kScrubInterval;
         scrub_offset_ = chunk.ok() ? chunk->next_offset : 0;
-        // The file may have been removed or replaced during the read.
-        if (!chunk.ok() && IsListed(scrubbed_header_)) {
-          ReportDamage(GetKey(scrubbed_header_), chunk.status());
-        }
+        if (!chunk.ok()) HandleReadError(scrubbed_header_, chunk.status());
       });
 }
 

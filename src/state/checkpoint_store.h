@@ -27,8 +27,9 @@ class CheckpointStore {
   bool has_disk_error() const { return has_disk_error_; }
   // Whether the checkpoint and all its ancestors are on the disk.
   bool Holds(PartitionId partition, const wire::StateId& state) const;
-  // The stream that wrote the checkpoint's newest file. Absent unless the checkpoint is held and
-  // this process has stored that file.
+  // Whether a disk job is writing a file of that version, and so may have replaced the listed one.
+  bool HasPendingWrite(PartitionId partition, Version version) const;
+  // The stream that wrote the checkpoint's newest file. Absent unless the checkpoint is held.
   std::optional<uint64_t> FindStreamId(PartitionId partition, const wire::StateId& state) const;
   // The version of the newest file of `partition`, or 0.
   Version GetNewestVersion(PartitionId partition) const;
@@ -54,7 +55,6 @@ class CheckpointStore {
   struct File {
     wire::CheckpointHeader header;
     uint64_t byte_count = 0;
-    std::optional<uint64_t> stream_id;
   };
   struct Stream {
     std::shared_ptr<storage::CheckpointFileWriter>
@@ -71,6 +71,8 @@ class CheckpointStore {
   void HandlePoll(NodeId writer, uint64_t stream_id);
   void FinishWrite(NodeId writer, uint64_t stream_id, bool is_last, const Status& status);
   void Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed);
+  // Ignores `error` if the file may have been removed or replaced during the read.
+  void HandleReadError(const wire::CheckpointHeader& header, const Status& error);
   void ReportDamage(Key key, const Status& error);
   void RemoveUnneededFiles();
   void DiscardStream(uint64_t stream_id);

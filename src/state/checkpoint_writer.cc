@@ -24,13 +24,29 @@ std::optional<Version> CheckpointWriter::GetHeldVersion() const {
   return (stream_ ? stream_->request : *request_).state->version();
 }
 
+const wire::StateId* CheckpointWriter::ChooseTarget(const wire::DesiredState& desired_state) const {
+  uint64_t written_version = own_checkpoint_version_.value();
+  if (chain_) written_version = chain_->state.version();
+  if (stream_) written_version = stream_->request.state->id.version();
+  for (const wire::StateId& snapshot : desired_state.recent_snapshots()) {
+    if (snapshot.version() > written_version && replica_.FindCommitted(snapshot)) return &snapshot;
+  }
+  return desired_state.has_checkpoint_target() ? &desired_state.checkpoint_target() : nullptr;
+}
+
+void CheckpointWriter::AddOwnVersion(Version version) {
+  own_checkpoint_version_ = version;
+  own_versions_.insert(version);
+}
+
 void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_state) {
   const CheckpointRetention retention(desired_state);
-  std::erase_if(sent_versions_, [&](Version version) { return !retention.Contains(version); });
-  if (!desired_state.has_checkpoint_target() ||
-      runtime::IsInitialState(desired_state.checkpoint_target()))
-    return;
-  const wire::StateId& target = desired_state.checkpoint_target();
+  for (std::set<Version>* versions : {&sent_versions_, &own_versions_}) {
+    std::erase_if(*versions, [&](Version version) { return !retention.Contains(version); });
+  }
+  const wire::StateId* chosen_target = ChooseTarget(desired_state);
+  if (chosen_target == nullptr || runtime::IsInitialState(*chosen_target)) return;
+  const wire::StateId& target = *chosen_target;
   const NodeId self = environment_.self();
   if (stream_ && stream_->request.state->id.version() >= target.version()) return;
   if (chain_ && (target.version() < chain_->state.version() ||
@@ -50,8 +66,7 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
   // Only a write can show that a disk works again, and an idle cluster names no new state.
   if (HasOwnCheckpoint(request) && !desired_state.remote_replica_lacks_checkpoint() &&
       !store_.has_disk_error()) {
-    own_checkpoint_version_ = request.state->version();
-    return;
+    return AddOwnVersion(request.state->version());
   }
   request_ = std::move(request);
 }
@@ -79,6 +94,7 @@ void CheckpointWriter::Reset() {
   stream_.reset();
   chain_.reset();
   sent_versions_.clear();
+  own_versions_.clear();
   own_checkpoint_version_ = Version();
 }
 
@@ -178,7 +194,7 @@ void CheckpointWriter::EndStream() {
     sent_versions_.insert(stream_->request.state->version());
   }
   if (!stream_->request.checkpoint_replicas.empty()) {
-    own_checkpoint_version_ = stream_->request.state->version();
+    AddOwnVersion(stream_->request.state->version());
   }
   if (stream_->parent) {
     ++chain_->increment_count;

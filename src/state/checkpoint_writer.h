@@ -26,7 +26,9 @@ class CheckpointWriter {
   std::optional<Version> GetHeldVersion() const;
   // The retained checkpoints that the present replica has stored on a remote replica.
   const std::set<Version>& sent_versions() const { return sent_versions_; }
-  // The newest checkpoint that the present replica has written or was loaded from, or 0.
+  // Those that it has written or was loaded from.
+  const std::set<Version>& own_versions() const { return own_versions_; }
+  // The newest version that own_versions() has had, or 0.
   Version own_checkpoint_version() const { return own_checkpoint_version_; }
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
@@ -67,6 +69,10 @@ class CheckpointWriter {
     TimePoint end_time;
   };
 
+  // The oldest of the recent snapshots that a replay has passed and that is still to be written, or
+  // else the checkpoint target. Returns nullptr if there is neither.
+  const wire::StateId* ChooseTarget(const wire::DesiredState& desired_state) const;
+  void AddOwnVersion(Version version);
   // Whether the last stream has reached all of `checkpoint_replicas`, and the local store still
   // holds its file.
   bool IsChainStoredOn(const std::vector<NodeId>& checkpoint_replicas) const;
@@ -85,6 +91,7 @@ class CheckpointWriter {
   std::optional<Stream> stream_;
   std::optional<Chain> chain_;
   std::set<Version> sent_versions_;
+  std::set<Version> own_versions_;
   Version own_checkpoint_version_;
 };
 

@@ -76,7 +76,8 @@ void RollbackPreparer::StartReading(const wire::CheckpointLocation& snapshot) {
     if (snapshot.sources().empty()) return;
     std::vector<uint32_t> sources(snapshot.sources().begin(), snapshot.sources().end());
     std::erase_if(sources, [&](uint32_t source) {
-      return rollback.rejected_sources.Contains(NodeId(source));
+      return std::ranges::count(rollback.rejected_readers, NodeId(source),
+                                &CheckpointReader::source) != 0;
     });
     if (sources.empty()) return Finish(rollback.error);
     rollback.reader.emplace(environment_, replica_.partition().id(), snapshot.state(), sources);
@@ -169,6 +170,10 @@ void RollbackPreparer::StartPreparing() {
     return HandleError(MakeError(StatusCode::kDataLoss, "its digest is {:016x}, expected {:016x}",
                                  state.digest, rollback.expected_digest));
   }
+  // Only a correct result shows that the fault was not in this server's memory or initial network.
+  for (const CheckpointReader& reader : rollback.rejected_readers) {
+    reader.ReportDamage(absl::DataLossError("a rollback has read wrong values from a snapshot"));
+  }
   // The coordinator has given up the rollback, and that attempt may commit.
   if (replica_.prepared() && replica_.prepared()->id.attempt() > rollback.id &&
       !IsPreparedStateOwned()) {
@@ -198,7 +203,7 @@ void RollbackPreparer::HandleError(const Status& error) {
   rollback.error = AddContext(error, fmt::format("the copy of the snapshot from {} is wrong",
                                                  environment_.topology().GetName(source)));
   environment_.Log(runtime::Severity::kWarning, GetMessage(rollback.error));
-  rollback.rejected_sources.Insert(source);
+  rollback.rejected_readers.push_back(*rollback.reader);
   rollback.phase = Phase::kChoosingSource;
 }
 

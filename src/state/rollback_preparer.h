@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "engine/rollback_delta.h"
-#include "runtime/server_set.h"
 #include "state/checkpoint_reader.h"
 #include "state/replica.h"
 
@@ -61,7 +60,7 @@ class RollbackPreparer {
     bool has_last_chunk = false;
     std::optional<engine::RollbackDelta> delta;
     model::Digest expected_digest = 0;
-    runtime::ServerSet rejected_sources;
+    std::vector<CheckpointReader> rejected_readers;
     Status error;  // Of kFailed, or of the last rejected source.
   };
 

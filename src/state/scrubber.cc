@@ -48,6 +48,7 @@ void Scrubber::ObserveTrainingPass(Version base_version) {
 void Scrubber::HandleDesiredState(const wire::DesiredState& desired_state) {
   if (desired_state.resolved_suspicion_id() == suspicion_id_) suspicion_id_ = 0;
   committed_version_ = Version(desired_state.state().version());
+  awaited_version_ = Version(desired_state.awaited_scrub_version());
   may_train_ = desired_state.is_in_view();
   if (may_train_) idle_check_count_ = 0;
 }
@@ -96,14 +97,18 @@ TimePoint Scrubber::Advance() {
                   "a pass, a step or a snapshot read memory that does not match its checksum"));
     return kDistantFuture;
   }
-  if (!requested_check_ && now < progress_->next_slice_time) return progress_->next_slice_time;
+  const bool is_awaited = GetScrubbedStateVersion() < awaited_version_ &&
+                          awaited_version_ <= replica_.newest()->version();
+  if (!requested_check_ && !is_awaited && now < progress_->next_slice_time) {
+    return progress_->next_slice_time;
+  }
   const Status status =
       requested_check_ ? ComputeRangeSlice(requested_check_) : ComputePacedSlice();
   if (!status.ok()) {
     HandleCorruption(status);
     return kDistantFuture;
   }
-  return requested_check_ ? now : progress_->next_slice_time;
+  return requested_check_ || is_awaited ? now : progress_->next_slice_time;
 }
 
 Scrubber::RangeCheck Scrubber::StartRangeCheck(size_t range_index) {

@@ -86,6 +86,7 @@ class Scrubber {
   bool may_train_ = false;       // False from a desired state that says "not in the view".
   size_t idle_check_count_ = 0;  // The checks of parts that have begun since may_train_ was true.
   Version committed_version_;    // Of the last desired state.
+  Version awaited_version_;      // Its awaited_scrub_version.
   uint64_t corruption_count_ = 0;
   uint64_t suspicion_id_ = 0;
 };

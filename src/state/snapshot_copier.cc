@@ -37,6 +37,11 @@ void SnapshotCopier::HandleAck(const wire::CheckpointAck& ack) {
 void SnapshotCopier::WriteNextChunk() {
   std::optional<wire::SnapshotReply> chunk = reader_->TakeChunk();
   if (!chunk) return;
+  // A writer is replacing the snapshot, so the source may be the corrupt one.
+  if (store_.Holds(reader_->partition(), chunk->state()) ||
+      store_.HasPendingWrite(reader_->partition(), Version(chunk->state().version()))) {
+    return reader_.reset();
+  }
   wire::CheckpointWrite write;
   write.set_stream_id(stream_id_);
   if (header_) {

@@ -7,13 +7,15 @@
 namespace neurocut::state {
 
 Synchronizer::Synchronizer(runtime::Environment& environment, const model::Network& network,
-                           Replica& replica, ExportSource& exports, size_t thread_count,
+                           Replica& replica, const CheckpointStore& checkpoints,
+                           ExportSource& exports, size_t thread_count,
                            std::function<bool()> check_replica,
                            std::function<void()> release_replica,
                            std::function<void()> report_progress, std::function<void()> on_loaded)
     : environment_(environment),
       network_(network),
       replica_(replica),
+      checkpoints_(checkpoints),
       exports_(exports),
       thread_count_(thread_count),
       check_replica_(std::move(check_replica)),
@@ -30,7 +32,7 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
     retry_time_ = kDistantPast;
   }
   // A source that the coordinator has replaced may be unreachable, so its timeout is not awaited.
-  if (transfer_) {
+  if (transfer_ && (desired_state.is_restoring() || transfer_->source != environment_.self())) {
     const auto& sources = transfer_->request.snapshot_request().reads_checkpoint()
                               ? desired_state.checkpoint_replicas()
                               : desired_state.sources();
@@ -75,7 +77,11 @@ bool Synchronizer::ChooseRequest() {
     if (!replica_.is_open() || needs_snapshot_) {
       // In the view, further training passes would keep the check from ending.
       if (!desired_state.is_in_view() && !check_replica_()) return false;
-      StartTransfer(ChooseSource(desired_state.sources()), false);
+      // Loading the file verifies it. After a peer's copy, CheckpointWriter would write it again.
+      const bool is_local = HasLocalCheckpoint(desired_state.state()) &&
+                            !std::exchange(has_tried_local_checkpoint_, true);
+      StartTransfer(is_local ? environment_.self() : ChooseSource(desired_state.sources()),
+                    is_local);
     } else if (!desired_state.is_in_view()) {
       RequestDelta();
     }
@@ -100,6 +106,10 @@ bool Synchronizer::ChooseRequest() {
     StartTransfer(ChooseSource(checkpoint_replicas), true);
   }
   return true;
+}
+
+bool Synchronizer::HasLocalCheckpoint(const wire::StateId& state) const {
+  return checkpoints_.Holds(environment_.topology().GetPartition(environment_.self()), state);
 }
 
 NodeId Synchronizer::ChooseSource(
@@ -195,7 +205,9 @@ void Synchronizer::StartTransfer(NodeId source, bool reads_checkpoint) {
   request.set_transfer_id(environment_.DrawRandomBits());
   request.set_partition(environment_.topology().GetPartition(environment_.self()).value());
   request.set_reads_checkpoint(reads_checkpoint);
-  if (desired_state_->is_restoring()) *request.mutable_state() = desired_state_->state();
+  if (desired_state_->is_restoring() || reads_checkpoint) {
+    *request.mutable_state() = desired_state_->state();
+  }
   SendTransferRequest();
 }
 
@@ -249,7 +261,7 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
   wire::SnapshotRequest& request = *transfer_->request.mutable_snapshot_request();
   *request.mutable_state() = reply.state();
   request.set_cursor(reply.next_cursor());
-  request.set_first_file_version(reply.first_file_version());
+  request.set_chain_id(reply.chain_id());
   if (reply.is_last()) return VerifySnapshot({reply.state(), reply.digest()});
   SendTransferRequest();
 }

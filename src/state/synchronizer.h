@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/network.h"
+#include "state/checkpoint_store.h"
 #include "state/export_source.h"
 #include "state/replica.h"
 
@@ -21,9 +22,9 @@ class Synchronizer {
   // The memory is overwritten only after `check_replica`, which is Scrubber::CheckBeforeOverwrite.
   // `on_loaded`, if set, is called after each load of the initial network.
   Synchronizer(runtime::Environment& environment, const model::Network& network, Replica& replica,
-               ExportSource& exports, size_t thread_count, std::function<bool()> check_replica,
-               std::function<void()> release_replica, std::function<void()> report_progress,
-               std::function<void()> on_loaded);
+               const CheckpointStore& checkpoints, ExportSource& exports, size_t thread_count,
+               std::function<bool()> check_replica, std::function<void()> release_replica,
+               std::function<void()> report_progress, std::function<void()> on_loaded);
 
   // Whether the replica trails a peer by one round trip at most.
   bool is_following() const { return is_following_; }
@@ -50,6 +51,7 @@ class Synchronizer {
   void StartLoading();
   // Returns false if it must be called again at once, to continue the check of the replica.
   bool ChooseRequest();
+  bool HasLocalCheckpoint(const wire::StateId& state) const;
   void RequestDelta();
   // Returns false unless the replica has advanced by that step.
   bool ApplyStep(const wire::DeltaReply& reply);
@@ -66,6 +68,7 @@ class Synchronizer {
   runtime::Environment& environment_;
   const model::Network& network_;
   Replica& replica_;
+  const CheckpointStore& checkpoints_;
   ExportSource& exports_;
   size_t thread_count_;
   std::function<bool()> check_replica_;
@@ -87,6 +90,8 @@ class Synchronizer {
   std::optional<Transfer> completed_transfer_;
   TimePoint renewal_time_;
   bool has_rejected_copy_ = false;  // Since the last correct one.
+  // Outside a restore each process tries that once, because its disk may hang.
+  bool has_tried_local_checkpoint_ = false;
   bool needs_snapshot_ = false;
   bool is_following_ = false;
   uint64_t source_rotation_;

@@ -10,7 +10,7 @@ constexpr uint64_t kMaxHeaderBytes = 4096;
 // Returns the header and the offset of the first chunk.
 StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadHeader(runtime::Directory& directory,
                                                                  const std::string& name) {
-  RETURN_IF_ERROR(CheckFileHeader(directory, name));
+  RETURN_IF_ERROR(CheckFileHeader(directory, name, kCheckpointFormatVersion));
   ASSIGN_OR_RETURN(const Block block, ReadBlock(directory, name, kFirstBlockOffset));
   wire::CheckpointHeader header;
   if (block.type != BlockType::kCheckpointHeader || !header.ParseFromString(block.payload) ||
@@ -20,6 +20,17 @@ StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadHeader(runtime::Direct
                      name);
   }
   return std::pair(std::move(header), block.next_offset);
+}
+
+// Returns the offset of the first chunk.
+StatusOr<uint64_t> CheckHeader(runtime::Directory& directory,
+                               const wire::CheckpointHeader& expected) {
+  const std::string name = GetCheckpointName(expected);
+  ASSIGN_OR_RETURN(const auto header, ReadHeader(directory, name));
+  if (header.first.SerializeAsString() != expected.SerializeAsString()) {
+    return MakeError(StatusCode::kDataLoss, "{} has been replaced by another file", name);
+  }
+  return header.second;
 }
 
 }  // namespace
@@ -59,13 +70,11 @@ StatusOr<CheckpointChunk> ReadCheckpointChunk(runtime::Directory& directory,
                                               uint64_t offset) {
   const std::string name = GetCheckpointName(expected);
   if (offset == 0) {
-    ASSIGN_OR_RETURN(const auto header, ReadHeader(directory, name));
-    if (header.first.SerializeAsString() != expected.SerializeAsString()) {
-      return MakeError(StatusCode::kDataLoss, "{} has been replaced by another file", name);
-    }
-    offset = header.second;
+    ASSIGN_OR_RETURN(offset, CheckHeader(directory, expected));
   }
   ASSIGN_OR_RETURN(Block block, ReadBlock(directory, name, offset));
+  // A new file of the same checkpoint may have a valid block at the same offset.
+  RETURN_IF_ERROR(CheckHeader(directory, expected).status());
   const bool is_last = block.type == BlockType::kLastCheckpointChunk;
   if (!is_last && block.type != BlockType::kCheckpointChunk) {
     return MakeError(StatusCode::kDataLoss, "{} has no chunk at offset {}", name, offset);
@@ -81,7 +90,8 @@ CheckpointFileWriter::CheckpointFileWriter(runtime::Directory& directory,
 
 Status CheckpointFileWriter::AppendChunk(std::string_view chunk, bool is_last) {
   if (!writer_) {
-    ASSIGN_OR_RETURN(writer_, BlockWriter::Create(directory_, temporary_name_));
+    ASSIGN_OR_RETURN(writer_,
+                     BlockWriter::Create(directory_, temporary_name_, kCheckpointFormatVersion));
     RETURN_IF_ERROR(
         writer_->Append(BlockType::kCheckpointHeader, header_.SerializeAsString()).status());
   }

@@ -14,6 +14,8 @@
 
 namespace neurocut::storage {
 
+inline constexpr uint32_t kCheckpointFormatVersion = 2;  // Format 1 has no stream_id.
+
 struct CheckpointListing {
   std::vector<wire::CheckpointHeader> headers;
   std::vector<uint64_t> byte_counts;  // One for each header.

@@ -84,8 +84,15 @@ void Administrator::Supervise(const wire::Record& head) {
 void Administrator::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
   if (!state_) return desired_state.clear_newest_complete_version();
   for (const wire::Snapshot& snapshot : state_->snapshots()) {
-    desired_state.add_snapshot_versions(snapshot.record().state().version());
+    const wire::StateId& state = snapshot.record().state();
+    desired_state.add_snapshot_versions(state.version());
+    if (state.version() >
+            std::max(desired_state.oldest_needed_version(), state_->last_rollback_version()) &&
+        parts_.checkpoints.IsWriter(server)) {
+      *desired_state.add_recent_snapshots() = state;
+    }
   }
+  desired_state.set_awaited_scrub_version(awaited_scrub_version_);
   desired_state.set_last_rollback_version(state_->last_rollback_version());
   copies_.FillDesiredState(server, desired_state);
   if (rollback_) rollback_->FillDesiredState(server, desired_state);
@@ -143,6 +150,14 @@ StatusOr<wire::Record> Administrator::FindRollbackSnapshot(uint64_t version) con
     return MakeFirstRecord(parts_.settings, /*partition_digest_sum=*/0);
   return MakeError(StatusCode::kNotFound, "{}, and the cluster's first version is {}",
                    GetMessage(index.status()), initial_version.value());
+}
+
+const wire::StateId* Administrator::FindUnscrubbedSnapshot(const wire::Record& head) const {
+  if (state_->snapshots().empty()) return nullptr;
+  const wire::StateId& state = state_->snapshots().rbegin()->record().state();
+  const bool is_scrubbed = state.version() <= head.previous_checkpoint().version() ||
+                           parts_.checkpoints.PrecedesSuspectSteps(state);
+  return is_scrubbed ? nullptr : &state;
 }
 
 StatusOr<wire::Record> Administrator::CheckRollback(const Request& request,
@@ -218,6 +233,10 @@ bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record&
   if (!snapshot.ok() || snapshot->state() == head.state()) return true;
   if (!parts_.membership.ListUnderReplicated(snapshot->state()).empty()) {
     entry.pending_reason = RollbackDriver::kTooFewCopiesReason;
+  } else if (const wire::StateId* state = FindUnscrubbedSnapshot(head)) {
+    entry.pending_reason =
+        "it waits for every server to scrub the memory that computed the newest snapshot";
+    awaited_scrub_version_ = state->version();
   } else if (HaveServersReported()) {
     rollback_.emplace(parts_.environment, parts_.membership, parts_.reports, parts_.recovery,
                       entry.request, *std::move(snapshot), allocate_attempt_id());

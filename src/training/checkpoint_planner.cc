@@ -10,6 +10,20 @@ namespace {
 // For this many checkpoint intervals, a server that is out of contact delays the next fallback.
 constexpr int kAbsenceIntervalCount = 10;
 
+bool HaveDifferentFiles(const wire::ServerStatus* writer, const wire::ServerStatus& remote_replica,
+                        PartitionId partition, const wire::StateId& state) {
+  if (writer == nullptr) return false;
+  std::set<uint64_t> stream_ids;
+  for (const wire::ServerStatus* status : {writer, &remote_replica}) {
+    for (const wire::HeldCheckpoint& copy : status->checkpoints()) {
+      if (PartitionId(copy.partition()) == partition && copy.state() == state) {
+        stream_ids.insert(copy.stream_id());
+      }
+    }
+  }
+  return stream_ids.size() > 1;
+}
+
 }  // namespace
 
 CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
@@ -88,7 +102,10 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
        partition = partition.GetNext()) {
     const auto is_checkpoint_replica = [&](NodeId server) {
       const wire::ServerStatus* status = membership_.FindStatus(server);
-      if (status == nullptr || status->scrubbed_checkpoint_version() < min_version) return false;
+      if (status == nullptr || status->scrubbed_checkpoint_version() < min_version ||
+          std::ranges::count(status->own_checkpoint_versions(), version) == 0) {
+        return false;
+      }
       return membership_.HoldsCheckpoint(server, partition, checkpoint.state()) ||
              (std::ranges::count(status->sent_checkpoint_versions(), version) != 0 &&
               !get_holders(partition).empty());
@@ -99,19 +116,19 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
   return true;
 }
 
-bool CheckpointPlanner::PrecedesSuspectSteps(const wire::Checkpoint& checkpoint) const {
+bool CheckpointPlanner::PrecedesSuspectSteps(const wire::StateId& state) const {
   const Duration absence_timeout =
       std::max(kAbsenceIntervalCount * interval_, environment_.tuning().stability_window);
   for (NodeId server; server.value() < environment_.topology().server_count();
        server = server.GetNext()) {
     const wire::ServerStatus* status = membership_.FindStatus(server);
     if (status != nullptr && status->suspicion_id() != 0) return false;
-    if (cleared_versions_[server.value()] >= checkpoint.state().version()) continue;
+    if (cleared_versions_[server.value()] >= state.version()) continue;
     if (!membership_.view().Contains(server) &&
         environment_.GetTime() - contact_times_[server.value()] > absence_timeout) {
       continue;
     }
-    if (status == nullptr || status->scrubbed_state_version() < checkpoint.state().version()) {
+    if (status == nullptr || status->scrubbed_state_version() < state.version()) {
       return false;
     }
   }
@@ -120,7 +137,7 @@ bool CheckpointPlanner::PrecedesSuspectSteps(const wire::Checkpoint& checkpoint)
 
 bool CheckpointPlanner::IsScrubbed(const wire::Checkpoint& checkpoint) const {
   return IsHeldInEveryGroup(checkpoint, /*requires_scrub=*/true) &&
-         PrecedesSuspectSteps(checkpoint);
+         PrecedesSuspectSteps(checkpoint.state());
 }
 
 // A stalled disk may be only slow, so it is waited for if its group has no working one.
@@ -262,16 +279,26 @@ std::vector<NodeId> CheckpointPlanner::ListCheckpointReplicas(PartitionId partit
   return servers;
 }
 
-void CheckpointPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
-  if (!target_ || !IsWriter(server)) return;
-  *desired_state.mutable_checkpoint_target() = target_->state();
+void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
+                                         wire::DesiredState& desired_state) const {
+  if (!IsWriter(server)) return;
+  const bool has_target = target_ && !is_recovering;
+  if (has_target) *desired_state.mutable_checkpoint_target() = target_->state();
   const runtime::Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(server);
   const std::vector<NodeId>& members = writers_[partition.value()];
   if (members.empty() || members.front() != server) return;
   for (const NodeId remote_replica : ChooseRemoteReplicas(members)) {
+    const bool has_copy =
+        has_target && membership_.HoldsCheckpoint(remote_replica, partition, target_->state());
+    // A member of the group loads or rewrites its file when it returns to the view.
+    if (has_copy && topology.GetPartition(remote_replica) == partition) continue;
     desired_state.add_remote_checkpoint_replicas(remote_replica.value());
-    if (!membership_.HoldsCheckpoint(remote_replica, partition, target_->state())) {
+    if (!has_target) continue;
+    // Neither a scrub nor a load of the writer's file shows that another stream was intact.
+    if (!has_copy ||
+        HaveDifferentFiles(membership_.FindStatus(server), *membership_.FindStatus(remote_replica),
+                           partition, target_->state())) {
       desired_state.set_remote_replica_lacks_checkpoint(true);
     }
   }

@@ -35,12 +35,16 @@ class CheckpointPlanner {
   std::vector<NodeId> ListCheckpointReplicas(PartitionId partition) const;
   // Whether `server` is to keep a copy of each checkpoint.
   bool IsWriter(NodeId server) const;
-  void FillDesiredState(NodeId server, wire::DesiredState& desired_state) const;
+  // `desired_state` gets no target if `is_recovering`.
+  void FillDesiredState(NodeId server, bool is_recovering, wire::DesiredState& desired_state) const;
   bool has_uncommitted_checkpoint() const { return is_target_complete_ && !is_target_committed_; }
   // Enters a checkpoint that has become complete, which lets controllers and servers trim.
   void FillRecord(wire::Record& record);
   // Tells a server which checkpoints to keep.
   void FillRetention(const wire::Record& head, wire::DesiredState& desired_state) const;
+  // Whether no server can still find that a step up to `state` has read its corrupt memory.
+  // A server that is out of contact is awaited for a limited time, since the log grows meanwhile.
+  bool PrecedesSuspectSteps(const wire::StateId& state) const;
   // Forgets the checkpoints that the newest record does not name.
   void Reset();
 
@@ -49,12 +53,10 @@ class CheckpointPlanner {
   std::vector<NodeId> ChooseWriters(PartitionId partition) const;
   bool HasWorkingDisk(NodeId server, bool accepts_stalled_disk = false) const;
   bool IsMissingOnHealthyServer(const wire::StateId& state) const;
-  // Whether each group has a member that holds `checkpoint` or has sent it to a remote replica that
-  // does, and that has been scrubbed since it wrote that if `requires_scrub`.
+  // Whether each group has a member whose present memory wrote `checkpoint` or was loaded from it,
+  // that holds it or has sent it to a remote replica that does, and that has been scrubbed since if
+  // `requires_scrub`.
   bool IsHeldInEveryGroup(const wire::Checkpoint& checkpoint, bool requires_scrub) const;
-  // Whether no server can still find that a step up to `checkpoint` has read its corrupt memory.
-  // A server that is out of contact is awaited for a limited time, since the log grows meanwhile.
-  bool PrecedesSuspectSteps(const wire::Checkpoint& checkpoint) const;
   // Whether `checkpoint` may become the fallback.
   bool IsScrubbed(const wire::Checkpoint& checkpoint) const;
   bool IsBeingWritten(const std::vector<PartitionId>& partitions) const;

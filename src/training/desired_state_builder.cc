@@ -20,7 +20,7 @@ wire::Envelope DesiredStateBuilder::BuildDesiredState(NodeId server,
   }
   admin_.FillDesiredState(server, desired_state);
   recovery_.FillDesiredState(server, desired_state);
-  if (!recovery_.is_active()) checkpoints_.FillDesiredState(server, desired_state);
+  checkpoints_.FillDesiredState(server, recovery_.is_active(), desired_state);
   return message;
 }
 

@@ -384,24 +384,21 @@ Status RollBack(UncheckedRun& run, uint64_t version) {
   return CallAdmin(run, MakeAdminRequest(wire::AdminRequest::ROLLBACK, version)).status();
 }
 
-// The rollback makes its snapshot the fallback, so no replay can reach the wrong step.
-TEST(KnownIssueTest, WrongGradientsStayIfARollbackPrecedesTheScan) {
+// The rollback makes its snapshot the fallback, so no later replay could reach the wrong step.
+TEST(MemoryCorruptionTest, RollbackWaitsForTheScanOfItsSnapshot) {
   for (uint64_t seed = 1; seed <= 24; ++seed) {
+    SCOPED_TRACE(seed);
     UncheckedRun run(seed, MakeSmallModel(1), {.partition_count = 1});
     CommitWrongStep(run);
-    const size_t detection_count = run.log.CountLines(kDetectionMessage);
-    const uint64_t wrong_digest = run.cluster.decision().record().digest();
+    const model::Digest snapshot_digest = run.reference.GetDigest();
     const uint64_t version = CreateSnapshot(run);
     run.TrainBatches(1);
-    if (!RollBack(run, version).ok() || run.log.CountLines(kDetectionMessage) != detection_count) {
-      continue;
-    }
-    run.scheduler.RunFor(15s);
-    EXPECT_GT(run.log.CountLines(kDetectionMessage), detection_count);
-    EXPECT_EQ(run.cluster.decision().record().digest(), wrong_digest);
-    return;
+    const Status status = RollBack(run, version);
+    EXPECT_TRUE(status.ok() || GetMessage(status).contains("corrupt memory")) << status;
+    run.scheduler.RunFor(3s);
+    EXPECT_EQ(run.cluster.decision().record().digest(),
+              status.ok() ? snapshot_digest : run.reference.GetDigest());
   }
-  FAIL() << "no rollback has preceded the scan";
 }
 
 TEST(MemoryCorruptionTest, RollbackIsRefusedOnlyForASnapshotOfAWrongVersion) {
@@ -532,7 +529,11 @@ TEST_P(WithdrawnSnapshotTest, IsRestoredAfterARestartOnlyIfItIsIntact) {
   });
   CreateSnapshot(run);
   ASSERT_TRUE(run.scheduler.RunUntil([&] { return has_scanned; }, 5s));
-  run.cluster.set_interceptor(nullptr);
+  // Otherwise the replay writes the snapshot again.
+  run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
+    if (message.has_desired_state()) message.mutable_desired_state()->clear_recent_snapshots();
+    return true;
+  });
   run.TrainBatches(1);
   const uint64_t snapshot_digest = run.cluster.decision().record().digest();
   kCorruptions[is_file_corrupt ? 3 : 0](GetStore(run.cluster, NodeId(0)));
@@ -603,9 +604,7 @@ TEST(MemoryCorruptionTest, RestartedServerReplacesItsCorruptCheckpoint) {
   ExpectRecoveryWithoutDisk(run, NodeId(1));
 }
 
-// Open bug: journal/bug-corrupt-snapshot-copy-becomes-fallback.md. Invert the test once it is
-// fixed.
-TEST(KnownIssueTest, IdleRestartNeedsSpaceForACheckpoint) {
+TEST(MemoryCorruptionTest, IdleRestartNeedsNoSpaceForACheckpoint) {
   UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .replica_count = 2});
   run.scheduler.RunFor(3s);
   run.TrainBatches(10);
@@ -616,7 +615,8 @@ TEST(KnownIssueTest, IdleRestartNeedsSpaceForACheckpoint) {
   EXPECT_EQ(run.log.CountLines(kWriteErrorMessage), 0);
   run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
   run.scheduler.RunFor(10s);
-  EXPECT_GT(run.log.CountLines(kWriteErrorMessage), 0);
+  EXPECT_EQ(run.log.CountLines(kWriteErrorMessage), 0);
+  EXPECT_TRUE(runtime::ServerSet(run.cluster.decision().record().view()).Contains(NodeId(0)));
   EXPECT_EQ(run.scheduler.failure(), "");
 }
 
@@ -627,7 +627,9 @@ TEST_P(CopiedSnapshotTest, BecomesTheFallbackOnlyAfterItIsRewritten) {
   UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
   CreateCorruptSnapshot(run);
   run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
-    if (message.has_desired_state()) message.mutable_desired_state()->clear_checkpoint_target();
+    if (!message.has_desired_state()) return true;
+    message.mutable_desired_state()->clear_checkpoint_target();
+    message.mutable_desired_state()->clear_recent_snapshots();
     return true;
   });
   run.WaitForLine("replaced a lost copy of a snapshot");
@@ -640,16 +642,102 @@ TEST_P(CopiedSnapshotTest, BecomesTheFallbackOnlyAfterItIsRewritten) {
 
 INSTANTIATE_TEST_SUITE_P(Servers, CopiedSnapshotTest, testing::Values(0, 1));
 
-// Open bug: journal/bug-corrupt-snapshot-copy-becomes-fallback.md. Invert the test once it is
-// fixed.
-TEST(KnownIssueTest, SnapshotKeepsAnErrorThatTheChecksumsMissIfTrainingContinues) {
+// Takes the snapshot from the copies that remain without the disk of `server`.
+Status RollBackWithoutDisk(UncheckedRun& run, uint64_t version, NodeId server) {
+  ExpectRecoveryWithoutDisk(run, server);
+  return RollBack(run, version);
+}
+
+// (whether the corrupt process ends before its scan, the server that loses its disk).
+class ReplayedSnapshotTest : public testing::TestWithParam<std::tuple<bool, uint32_t>> {};
+
+TEST_P(ReplayedSnapshotTest, EveryCorruptCopyIsRewritten) {
+  const auto [ends_process, server] = GetParam();
   UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
   const uint64_t version = CreateCorruptSnapshot(run);
+  const model::Digest expected_digest = run.reference.GetDigest();
+  run.TrainBatches(ends_process ? 1 : 10);
+  if (ends_process) {
+    ASSERT_EQ(run.log.CountLines(kDetectionMessage), 0);
+    run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
+  }
+  EXPECT_EQ(RollBackWithoutDisk(run, version, NodeId(server)), OkStatus());
+  EXPECT_EQ(run.cluster.decision().record().digest(), expected_digest);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, ReplayedSnapshotTest,
+                         testing::Combine(testing::Bool(), testing::Values(0U, 1U)));
+
+// Server 0 restarts before its scan, and copies a later state from its peer.
+uint64_t CreateSnapshotWithOneCorruptCopy(UncheckedRun& run) {
+  const uint64_t version = CreateCorruptSnapshot(run);
+  run.cluster.Kill(NodeId(0), Crash::kProcess, 5s);
   run.TrainBatches(10);
-  run.scheduler.RunFor(45s);
-  const auto reply = CallAdmin(run, MakeAdminRequest(wire::AdminRequest::READ_STATE));
-  EXPECT_EQ(reply.value().snapshots(0).health(), wire::SnapshotReport::REPLICATED);
-  EXPECT_FALSE(RollBack(run, version).ok());
+  run.scheduler.RunFor(30s);
+  return version;
+}
+
+TEST(MemoryCorruptionTest, RollbackHasAWrongCopyReplaced) {
+  UncheckedRun run(1, MakeSmallModel(1),
+                   {.partition_count = 1, .replica_count = 2, .checkpoint_interval = 10s});
+  const uint64_t version = CreateSnapshotWithOneCorruptCopy(run);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(RollBack(run, version), OkStatus());
+    EXPECT_EQ(run.log.CountLines("the copy of the snapshot from"), 1);
+    run.TrainBatches(1);
+    run.scheduler.RunFor(5s);
+  }
+  EXPECT_EQ(run.log.CountLines("replaced a lost copy of a snapshot"), 1);
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+// Open bug: journal/bug-snapshot-keeps-memory-error.md. Invert the test once it is fixed.
+TEST(KnownIssueTest, OneSnapshotCopyStaysCorruptIfItsWriterEndsBeforeItsScan) {
+  UncheckedRun run(1, MakeSmallModel(1),
+                   {.partition_count = 1, .replica_count = 2, .checkpoint_interval = 10s});
+  const Status status = RollBackWithoutDisk(run, CreateSnapshotWithOneCorruptCopy(run), NodeId(1));
+  EXPECT_TRUE(GetMessage(status).contains("is wrong: its digest")) << status;
+}
+
+TEST(MemoryCorruptionTest, ScanCountsForNoFileOfAnEarlierProcess) {
+  UncheckedRun run(1, MakeSmallModel(1),
+                   {.partition_count = 1, .replica_count = 2, .checkpoint_interval = 20ms});
+  bool has_slow_scans = true;
+  run.cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
+    if (message.has_server_status() && (has_slow_scans || sender == NodeId(1))) {
+      message.mutable_server_status()->clear_scrubbed_checkpoint_version();
+    }
+    return true;
+  });
+  run.scheduler.RunFor(3s);
+  run.TrainBatches(60);
+  const auto get_fallback_version = [&] {
+    return run.cluster.decision().record().previous_checkpoint().state().version();
+  };
+  const uint64_t old_version = get_fallback_version();
+  const uint64_t kill_version = run.cluster.decision().record().version();
+  run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
+  run.scheduler.RunFor(50ms);
+  has_slow_scans = false;
+  for (int count = 0; count < 300; ++count) {
+    run.TrainBatches(1);
+    ASSERT_TRUE(get_fallback_version() == old_version || get_fallback_version() > kill_version);
+  }
+  run.cluster.set_interceptor(nullptr);
+  run.TrainBatches(300);
+  EXPECT_GT(get_fallback_version(), kill_version);
+}
+
+TEST(MemoryCorruptionTest, RemoteCopyThatMissedARewriteIsReplacedAfterARestart) {
+  UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
+  CreateCorruptSnapshot(run);
+  run.cluster.set_interceptor([](NodeId sender, NodeId receiver, wire::Envelope& message) {
+    return sender == receiver || !message.has_checkpoint_write();
+  });
+  run.WaitForLine(kDetectionMessage);
+  run.scheduler.RunFor(10s);
+  run.KillAllNodes();
+  run.cluster.set_interceptor(nullptr);
   ExpectRecoveryWithoutDisk(run, NodeId(0));
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "state/checkpoint_reader.h"
 #include "tests/simulation/fake_environment.h"
 #include "tests/storage/damage.h"
 
@@ -46,6 +47,29 @@ class CheckpointStoreTest : public testing::Test {
 
   // The file's one chunk is its version. Returns whether the write was acknowledged.
   bool Write(const wire::StateId& state, const std::optional<wire::StateId>& parent) {
+    StartWrite(state, parent);
+    return !TakeReply().checkpoint_ack().is_failed();
+  }
+
+  // Returns a request for the second chunk of the new file of `state`.
+  wire::SnapshotRequest WriteTwoChunks(const wire::StateId& state) {
+    wire::CheckpointWrite write;
+    *write.mutable_header()->mutable_state() = state;
+    for (const bool is_last : {false, true}) {
+      write.set_chunk("chunk");
+      write.set_is_last(is_last);
+      store_->HandleWrite(NodeId(0), write);
+      TakeReply();
+      write.clear_header();
+    }
+    CheckpointReader reader(environment_, PartitionId(0), state, std::array{0U});
+    store_->HandleSnapshotRequest(NodeId(0), TakeReply().snapshot_request());
+    reader.HandleReply(*TakeReply().mutable_snapshot_reply());
+    reader.TakeChunk();
+    return TakeReply().snapshot_request();
+  }
+
+  void StartWrite(const wire::StateId& state, const std::optional<wire::StateId>& parent) {
     wire::CheckpointWrite write;
     write.set_stream_id(environment_.DrawRandomBits());
     *write.mutable_header()->mutable_state() = state;
@@ -53,7 +77,6 @@ class CheckpointStoreTest : public testing::Test {
     write.set_chunk(std::to_string(state.version()));
     write.set_is_last(true);
     store_->HandleWrite(NodeId(0), write);
-    return !TakeReply().checkpoint_ack().is_failed();
   }
 
   // Returns nothing if the store refuses any part.
@@ -121,6 +144,32 @@ TEST_F(CheckpointStoreTest, DamagedChunkWithdrawsTheCheckpointsThatNeedIt) {
   EXPECT_THAT(ListOfferedVersions(), ElementsAre(10));
 }
 
+TEST_F(CheckpointStoreTest, RewriteBetweenTwoReadsIsNoDamage) {
+  const wire::SnapshotRequest request = WriteTwoChunks(MakeState(10));
+  ASSERT_TRUE(Write(MakeState(10), std::nullopt));
+  store_->HandleSnapshotRequest(NodeId(0), request);
+  EXPECT_FALSE(TakeReply().snapshot_reply().has_state());
+  EXPECT_THAT(ReadChunks(30), ElementsAre("10", "20", "30"));
+}
+
+TEST_F(CheckpointStoreTest, RewriteDuringAReadIsNoDamage) {
+  const wire::SnapshotRequest request = WriteTwoChunks(MakeState(10));
+  StartWrite(MakeState(10), std::nullopt);
+  store_->HandleSnapshotRequest(NodeId(0), request);
+  TakeReply();
+  EXPECT_THAT(ReadChunks(30), ElementsAre("10", "20", "30"));
+}
+
+TEST_F(CheckpointStoreTest, RewriteDuringAScrubIsNoDamage) {
+  WriteTwoChunks(MakeState(10));
+  store_->ScrubNextChunkIfDue();
+  ASSERT_TRUE(Write(MakeState(10), std::nullopt));
+  environment_.AdvanceTime(1s);
+  store_->ScrubNextChunkIfDue();
+  environment_.RunAllJobs();
+  EXPECT_THAT(ReadChunks(30), ElementsAre("10", "20", "30"));
+}
+
 TEST_F(CheckpointStoreTest, KeepsTheAncestorsOfNeededCheckpoints) {
   ASSERT_TRUE(Write(MakeState(40), std::nullopt));
   store_->RemoveBefore(Version(30));
@@ -151,7 +200,7 @@ TEST_F(CheckpointStoreTest, FullDiskIsReportedUntilAWriteSucceeds) {
 }
 
 TEST_F(CheckpointStoreTest, NewerFormatHaltsTheServer) {
-  storage::SetNewerFormat(disk_, GetName(30));
+  storage::SetNewerFormat(disk_, GetName(30), storage::kCheckpointFormatVersion);
   Restart();
   EXPECT_TRUE(absl::IsUnimplemented(environment_.halt_error()));
 }

@@ -76,7 +76,7 @@ TEST_F(CheckpointFilesTest, FileWithAnotherHeaderIsNotRead) {
 }
 
 TEST_F(CheckpointFilesTest, NewerFormatIsRefusedAndLeftAsItIs) {
-  SetNewerFormat(disk_, name_);
+  SetNewerFormat(disk_, name_, kCheckpointFormatVersion);
   const SimulatedDisk::Image image = disk_.CopyImage();
   EXPECT_TRUE(absl::IsUnimplemented(ScanCheckpoints(disk_).status()));
   EXPECT_EQ(disk_.CopyImage(), image);

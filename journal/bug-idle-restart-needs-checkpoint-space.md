@@ -1,0 +1,13 @@
+# A restart in an idle cluster needed space for a full checkpoint
+
+Found by a model testing the fix of [the corrupt copy of a snapshot](bug-corrupt-snapshot-copy-becomes-fallback.md).
+
+**How it showed.** With half a checkpoint of free space, a restarted server stayed `lagging` and repeated a failing write, although its checkpoint was intact.
+
+**Cause.** It copied a peer's state, and so had to write its unverified file again. While it was outside the view, the peer also chose it as a remote replica and sent it that file.
+
+**Fix.** A server whose disk holds the committed state loads it from there, which verifies the file. Each process tries that once, and then uses a peer. A member of the group that holds the file is no remote replica for it.
+
+**Test.** `IdleRestartNeedsNoSpaceForACheckpoint` fails without the fix, and with only its first half.
+
+**Cost.** If training resumes during a long load, the server may have to copy a peer's state as well.
