@@ -4,6 +4,7 @@
 
 #include <array>
 #include <map>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -284,6 +285,25 @@ class NoisyNetworkTest : public testing::TestWithParam<Duration> {
   static constexpr double kPassingRate = 7'000;
   static constexpr int kSeedCount = 30;
 
+  struct Seeds {
+    uint64_t noise = 0;
+    uint64_t model = ~noise;
+  };
+
+  static std::vector<Seeds> PairSeeds(const auto& noise_seeds) {
+    std::vector<Seeds> pairs;
+    for (const uint64_t seed : noise_seeds) pairs.push_back({seed});
+    return pairs;
+  }
+
+  // Each set must meet the limits by itself. The first varies only the noise.
+  static std::array<std::vector<Seeds>, 2> ListSeedSets() {
+    std::vector<Seeds> fixed_model_seeds(20);
+    for (uint64_t seed = 0; Seeds & seeds : fixed_model_seeds)
+      seeds = {.noise = seed++, .model = 1};
+    return {fixed_model_seeds, PairSeeds(ListSeeds(kSeedCount))};
+  }
+
   // The delay drifts by a third. The cluster, or the gateway with it, also stalls for 2 to 64 ms
   // about four times a second. Returns the refused share of the requests.
   static double RunWithNoise(QueueModel& model, Random& random, Duration duration,
@@ -312,12 +332,12 @@ class NoisyNetworkTest : public testing::TestWithParam<Duration> {
   };
 
   // For each seed, runs a passing load before and after three times that load.
-  static RefusedShares MeasureRefusedShares(const auto& seeds) {
+  static RefusedShares MeasureRefusedShares(const std::vector<Seeds>& seeds) {
     RefusedShares shares;
     double passing_share_sum = 0;
     int passing_run_count = 0;
-    for (const uint64_t seed : seeds) {
-      QueueModel model(/*gateway_count=*/1, ~seed);
+    for (const auto [seed, model_seed] : seeds) {
+      QueueModel model(/*gateway_count=*/1, model_seed);
       Random random(seed);
       RunWithNoise(model, random, 2s, kPassingRate);
       passing_share_sum += RunWithNoise(model, random, 10s, kPassingRate);
@@ -347,14 +367,16 @@ class NoisyNetworkTest : public testing::TestWithParam<Duration> {
 };
 
 TEST_P(NoisyNetworkTest, OnlyTheExcessOverTheCapacityIsRefused) {
-  const RefusedShares shares = MeasureRefusedShares(ListSeeds(kSeedCount));
-  EXPECT_LT(shares.max_of_overload, 0.7);
-  EXPECT_LT(shares.mean_of_passing_load, 0.003);
+  for (const std::vector<Seeds>& seeds : ListSeedSets()) {
+    const RefusedShares shares = MeasureRefusedShares(seeds);
+    EXPECT_LT(shares.max_of_overload, 0.7) << "from seed " << seeds.front().noise;
+    EXPECT_LT(shares.mean_of_passing_load, 0.003) << "from seed " << seeds.front().noise;
+  }
 }
 
 TEST_P(NoisyNetworkTest, RecurringStallsCauseNoRefusal) {
-  for (const uint64_t seed : ListSeeds(kSeedCount)) {
-    QueueModel model(/*gateway_count=*/1, ~seed);
+  for (const auto [seed, model_seed] : std::views::join(ListSeedSets())) {
+    QueueModel model(/*gateway_count=*/1, model_seed);
     Random random(seed);
     model.RunFor(1s, {kPassingRate, kCapacity, GetParam()});
     EXPECT_EQ(RunWithStalls(model, random, 10), 0) << seed;
@@ -362,8 +384,8 @@ TEST_P(NoisyNetworkTest, RecurringStallsCauseNoRefusal) {
 }
 
 TEST_P(NoisyNetworkTest, RecurringStallsDoNotLatchTheLimit) {
-  for (const uint64_t seed : ListSeeds(kSeedCount)) {
-    QueueModel model(/*gateway_count=*/1, ~seed);
+  for (const auto [seed, model_seed] : std::views::join(ListSeedSets())) {
+    QueueModel model(/*gateway_count=*/1, model_seed);
     Random random(seed);
     // The load starts in a stall, or follows an overload.
     if (seed % 2 == 1) model.RunFor(6s, {3 * kPassingRate, kCapacity, GetParam()});
@@ -379,14 +401,14 @@ using KnownIssueOfNoisyNetworkTest = NoisyNetworkTest;
 // The limit of the test above should hold for these seeds too. This test fails once it does.
 TEST_P(KnownIssueOfNoisyNetworkTest, KnownIssueMoreThanTheExcessIsRefused) {
   const auto seeds = testing::Range<uint64_t>(70'001, 70'001 + kSeedCount);
-  const RefusedShares shares = MeasureRefusedShares(seeds);
+  const RefusedShares shares = MeasureRefusedShares(PairSeeds(seeds));
   EXPECT_GE(shares.mean_of_passing_load, 0.003);
   EXPECT_LT(shares.mean_of_passing_load, 0.02);
 }
 
 TEST_P(KnownIssueOfNoisyNetworkTest, KnownIssueTooMuchOfAnOverloadIsRefused) {
   simulation::ExpectKnownViolation(2023, [](uint64_t seed) {
-    const double share = MeasureRefusedShares(std::array{seed}).max_of_overload;
+    const double share = MeasureRefusedShares({Seeds{seed}}).max_of_overload;
     EXPECT_LT(share, 0.75);
     return share >= 0.7;
   });
