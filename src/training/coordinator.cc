@@ -302,6 +302,7 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
     plan.router_positions.push_back(roles_.GetPosition(router));
   attempt_.emplace(environment_, settings_, std::move(plan));
   confirmation_deadline_.reset();
+  failure_classifier_.ObserveAttemptStart(membership_.view());
 }
 
 void Coordinator::StartPreparing(const wire::StateId* replayed_state) {
@@ -369,14 +370,16 @@ TimePoint Coordinator::AdvanceStep() {
         head_->version() - head_->previous_checkpoint().version() >= kExhaustedLogVersionCount) {
       return kDistantFuture;
     }
-    const bool has_batches = queue_.has_waiting_batches() && !IsHistoryFull();
+    const bool starts_batches =
+        failure_classifier_.DecideBatchStart(membership_.view()) && !IsHistoryFull();
+    const bool has_batches = queue_.has_waiting_batches() && starts_batches;
     const bool has_work = has_batches || queue_.has_unassigned_answers();
     // An idle cluster commits empty steps, which prove that its version is still the newest.
     const TimePoint start_time = has_work
                                      ? step_start_time_ + sizer_.GetStepInterval()
                                      : last_commit_time_ + environment_.tuning().GetPollInterval();
     if (now < start_time) return start_time;
-    if (!IsHistoryFull()) step_ = queue_.TakeBatches(sizer_.GetNextStepSize());
+    if (starts_batches) step_ = queue_.TakeBatches(sizer_.GetNextStepSize());
     if (step_.empty() && !MayCommit()) return kDistantFuture;
     step_start_time_ = now;
   }

@@ -9,11 +9,21 @@ namespace {
 constexpr uint32_t kMinStallCount = 6;
 // Of the stalls without a suspect, or of the failures of one whole group.
 constexpr uint32_t kMinRepetitionCount = 3;
+// The first failure in a control interval may still be an effect of the last attempt.
+constexpr uint32_t kMaxControlStartCount = 2;
+// The result of a control interval expires after this long without a stall.
+constexpr Duration kControlResultLifetime = 1min;
 
 }  // namespace
 
 void FailureClassifier::ObserveStatus(NodeId server, const wire::Timestamp& timestamp) {
-  status_timestamps_[server] = timestamp;
+  wire::Timestamp& last_timestamp = status_timestamps_.try_emplace(server, timestamp).first->second;
+  if (last_timestamp.incarnation() != timestamp.incarnation() && attempt_view_.Contains(server)) {
+    restarted_servers_.Insert(server);
+    // The new process may have stalled an attempt before its first report.
+    if (stalls_) stalls_->unattributed_count = 0;
+  }
+  last_timestamp = timestamp;
   if (!stalls_) return;
   const auto found = stalls_->failure_timestamps.find(server);
   // An earlier report may have been sent before the failure.
@@ -24,6 +34,36 @@ void FailureClassifier::ObserveStatus(NodeId server, const wire::Timestamp& time
           environment_.tuning().GetStatusTimeout(environment_.topology());
 }
 
+void FailureClassifier::AdvanceControlInterval(const runtime::ServerSet& view) {
+  ControlInterval& control = *control_;
+  std::erase_if(control.incarnations, [&](const auto& entry) {
+    const auto& [server, incarnation] = entry;
+    return !view.Contains(server) || status_timestamps_[server].incarnation() != incarnation;
+  });
+  const TimePoint now = environment_.GetTime();
+  if (!control.incarnations.empty()) {
+    if (now >= control.end_time) control.result = ControlResult::kGroupSurvived;
+  } else if (++control.start_count > kMaxControlStartCount) {
+    control.result = ControlResult::kGroupFailed;
+  } else {
+    control.end_time = now + control.duration;
+    for (const NodeId member : view.ListGroupMembers(environment_.topology(), control.partition)) {
+      control.incarnations[member] = status_timestamps_[member].incarnation();
+    }
+  }
+}
+
+bool FailureClassifier::DecideBatchStart(const runtime::ServerSet& view) {
+  if (control_ && control_->result == ControlResult::kPending) {
+    AdvanceControlInterval(view);
+    if (control_->result == ControlResult::kPending) return false;
+  }
+  const TimePoint now = environment_.GetTime();
+  if (!resumption_time_) resumption_time_ = now;
+  if (now - *resumption_time_ > kControlResultLifetime) control_.reset();
+  return true;
+}
+
 FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure& failure,
                                                            const runtime::ServerSet& view) {
   const runtime::Topology& topology = environment_.topology();
@@ -31,15 +71,21 @@ FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure&
   if (!stalls_) stalls_ = Stalls{.start_time = now};
   Stalls& stalls = *stalls_;
   ++stalls.count;
+  stalls.attempt_duration_sum += now - attempt_start_time_;
+  resumption_time_.reset();
   uint32_t repetition_count = 0;
+  std::optional<PartitionId> failing_partition;
   const auto is_silent = [this](NodeId server) {
     return environment_.IsSuspect(server) || environment_.IsUnreachable(server);
   };
-  if (failure.suspects.empty() && std::ranges::none_of(view.ListServers(), is_silent)) {
+  // A server that restarts quickly answers every ping, so it is no suspect.
+  runtime::ServerSet failed_servers = restarted_servers_;
+  for (const NodeId server : failure.suspects) failed_servers.Insert(server);
+  if (failed_servers.ListServers().empty() && std::ranges::none_of(view.ListServers(), is_silent)) {
     repetition_count = ++stalls.unattributed_count;
   }
   std::map<PartitionId, NodeId> suspects;
-  for (const NodeId server : failure.suspects) {
+  for (const NodeId server : failed_servers.ListServers()) {
     stalls.failed_servers.Insert(server);
     suspects[topology.GetPartition(server)] = server;
   }
@@ -48,17 +94,32 @@ FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure&
     const std::vector<NodeId> members = view.ListGroupMembers(topology, partition);
     if (!std::ranges::all_of(members, has_failed)) continue;
     for (const NodeId member : members) stalls.failed_servers.Erase(member);
-    stalls.failure_timestamps[suspect] = status_timestamps_[suspect];
-    repetition_count = std::max(repetition_count, ++stalls.group_failure_counts[partition]);
+    if (!restarted_servers_.Contains(suspect)) {
+      stalls.failure_timestamps[suspect] = status_timestamps_[suspect];
+    }
+    if (const uint32_t count = ++stalls.group_failure_counts[partition]; count > repetition_count) {
+      repetition_count = count;
+      failing_partition = partition;
+    }
   }
   if (repetition_count < kMinRepetitionCount || stalls.count < kMinStallCount ||
       now - stalls.start_time < environment_.tuning().stability_window) {
     return {.are_suspects_faulty = true};
   }
-  if (failure.suspects.empty() || !stalls.has_resumed_server) {
-    return {.are_suspects_faulty = true, .are_batches_faulty = true};
+  if (!failing_partition) return {.are_suspects_faulty = true, .are_batches_faulty = true};
+  if (!stalls.has_resumed_server) {
+    if (!control_) {
+      control_ = ControlInterval{
+          *failing_partition,
+          std::max(stalls.attempt_duration_sum, environment_.tuning().stability_window)};
+    }
+    if (control_->result != ControlResult::kGroupFailed) {
+      return {.are_suspects_faulty = true,
+              .are_batches_faulty = control_->result == ControlResult::kGroupSurvived};
+    }
   }
   stalls_.reset();
+  control_.reset();
   return {.are_suspects_faulty = true, .defers_batches = true};
 }
 

@@ -16,6 +16,9 @@ namespace neurocut::training {
 // batches, but only if no other server could do better: every server answers, or every replica of a
 // partition has failed. Failures that leave one replica of each partition never count. Nor do
 // stalls on a network that loses messages, or pauses, after which the same process reports again.
+//
+// A group may also keep failing by itself. So its failures count only after a control interval, in
+// which no batch starts, and which lasts as long as the failed attempts together.
 class FailureClassifier {
  public:
   struct Diagnosis {
@@ -30,6 +33,14 @@ class FailureClassifier {
 
   // `view` may still contain the suspects.
   Diagnosis ClassifyFailure(const AttemptFailure& failure, const runtime::ServerSet& view);
+  // Called between steps, while `view` covers every partition. Returns false during a control
+  // interval.
+  bool DecideBatchStart(const runtime::ServerSet& view);
+  void ObserveAttemptStart(const runtime::ServerSet& view) {
+    attempt_start_time_ = environment_.GetTime();
+    attempt_view_ = view;
+    restarted_servers_ = {};
+  }
   void ObserveStatus(NodeId server, const wire::Timestamp& timestamp);
   // A network that breaks links or loses messages explains the stalls so far.
   void ObserveNetworkFault() { stalls_.reset(); }
@@ -44,6 +55,7 @@ class FailureClassifier {
   // Of consecutive attempts, which all include the first batch of the queue.
   struct Stalls {
     TimePoint start_time;
+    Duration attempt_duration_sum{};
     uint32_t count = 0;
     uint32_t unattributed_count = 0;    // Without a suspect, while every server answered.
     runtime::ServerSet failed_servers;  // Since their group last failed as a whole.
@@ -53,12 +65,32 @@ class FailureClassifier {
     bool has_resumed_server = false;  // One of those processes has neither ended nor hung.
   };
 
+  enum class ControlResult { kPending, kGroupSurvived, kGroupFailed };
+
+  // Its result outlasts prepared steps, since other batches may be first in the queue afterwards.
+  struct ControlInterval {
+    PartitionId partition;
+    Duration duration;
+    ControlResult result = ControlResult::kPending;
+    uint32_t start_count = 0;  // It starts again when the group fails.
+    TimePoint end_time;
+    std::map<NodeId, uint64_t>
+        incarnations;  // Of the members that have not failed since the start.
+  };
+
   Diagnosis CountStall(const AttemptFailure& failure, const runtime::ServerSet& view);
+  void AdvanceControlInterval(const runtime::ServerSet& view);
 
   const dataflow::FailureDetector& environment_;
   // Since the last prepared step. Replayed steps do not count.
   std::optional<Stalls> stalls_;
   bool has_seen_error_ = false;
+  std::optional<ControlInterval> control_;
+  TimePoint attempt_start_time_ = environment_.GetTime();
+  runtime::ServerSet attempt_view_;
+  runtime::ServerSet restarted_servers_;  // Of attempt_view_, since attempt_start_time_.
+  // When batches could first start after the last stall.
+  std::optional<TimePoint> resumption_time_;
   std::map<NodeId, wire::Timestamp> status_timestamps_;
 };
 

@@ -1,7 +1,9 @@
 // Batches that no server can compute, as a bug in the engine or the router would cause.
+#include <functional>
 #include <set>
 
 #include "tests/simulation/scenario.h"
+#include "tests/support/random_network.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -181,11 +183,47 @@ TEST(FailingServerTest, OverlappingPausesAndCutsRefuseNoBatch) {
   }
 }
 
+// A timer restarts the whole group, more often than an attempt can finish.
+TEST_P(FailingBatchesTest, RestartLoopOfAGroupRefusesNoBatch) {
+  for (const uint64_t seed : ListSeeds(2)) {
+    SCOPED_TRACE(seed);
+    Simulation run(seed, MakeDenseModel(/*layer_count=*/3, /*layer_size=*/20),
+                   {.partition_count = 1,
+                    .replica_count = GetParam(),
+                    .controller_count = 1,
+                    .gateway_count = 1,
+                    .slice_duration = 30ms},
+                   GetTraceSeed() != 0 ? stdout : nullptr);
+    run.clients.AddScorer(500ms);
+    run.ExpectProgress();
+    const model::LabelledRows rows =
+        MakeRandomRows(run.model->settings(), /*row_count=*/5000, run.scheduler.random());
+    const runtime::TrainRequest batch{"long", 0, rows.rows.Encode(),
+                                      std::string(rows.labels.begin(), rows.labels.end())};
+    bool is_answered = false;
+    const std::function<void(bool)> resend = [&](bool is_final) {
+      is_answered = is_final;
+      if (!is_final) run.clients.SendBatch(batch, resend);
+    };
+    resend(false);
+    for (int count = 0; count < 60; ++count) {
+      run.scheduler.RunFor(run.scheduler.DrawDuration(1s, 2s));
+      for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+        run.cluster.Kill(server, Crash::kProcess, 100ms);
+      }
+    }
+    EXPECT_FALSE(is_answered);
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return is_answered; }, 120s));
+    EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
+    EXPECT_EQ(run.scheduler.failure(), "");
+  }
+}
+
 // An open bug, so this asserts the violation: journal/bug-group-restarts-count-against-a-batch.md.
 TEST(KnownIssueTest, RepeatedRestartsOfAGroupGetAValidBatchRefused) {
   RunScenario({.partition_count = 1, .replica_count = 1}, [](Simulation& run) {
     run.history.AllowFailingBatches();
-    // Each restart interrupts an attempt, whatever its batches are.
+    // The group restarts at each attempt, whatever its batches are, and at no other time.
     run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
       if (!message.has_training_request() || message.training_request().is_replay()) return true;
       run.scheduler.Schedule(0s, [=, &run] { run.cluster.Kill(receiver, Crash::kProcess, 100ms); });

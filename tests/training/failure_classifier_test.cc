@@ -12,15 +12,26 @@ class FailureClassifierTest : public testing::Test {
  protected:
   FailureClassifierTest() { view_.Insert(NodeId(0)); }
 
-  // Before each failure, the server reports as the process `incarnation`.
-  FailureClassifier::Diagnosis FailAttempt(const AttemptFailure& failure,
-                                           uint64_t incarnation = 1) {
-    base_.AdvanceTime(5s);
+  void ReportStatus(uint64_t incarnation) {
     wire::Timestamp timestamp;
     timestamp.set_incarnation(incarnation);
     timestamp.set_time_ns(base_.GetTime().time_since_epoch().count());
     classifier_.ObserveStatus(NodeId(0), timestamp);
+  }
+
+  // Before each failure, the server reports as the process `incarnation`.
+  FailureClassifier::Diagnosis FailAttempt(const AttemptFailure& failure,
+                                           uint64_t incarnation = 1) {
+    classifier_.ObserveAttemptStart(view_);
+    base_.AdvanceTime(5s);
+    ReportStatus(incarnation);
     return classifier_.ClassifyFailure(failure, view_);
+  }
+
+  void ExpectToleratedCrashes() {
+    for (uint64_t incarnation = 1; incarnation <= 6; ++incarnation) {
+      EXPECT_FALSE(FailAttempt({.suspects = {NodeId(0)}}, incarnation).are_batches_faulty);
+    }
   }
 
   void ExpectToleratedFailures(const AttemptFailure& failure) {
@@ -49,9 +60,35 @@ TEST_F(FailureClassifierTest, PausesOfOneProcessOnlyDeferTheBatches) {
 }
 
 TEST_F(FailureClassifierTest, CrashesCountAgainstTheBatches) {
-  for (uint64_t incarnation = 1; incarnation <= 6; ++incarnation) {
-    EXPECT_EQ(FailAttempt({.suspects = {NodeId(0)}}, incarnation).are_batches_faulty,
-              incarnation == 6);
+  ExpectToleratedCrashes();
+  EXPECT_FALSE(classifier_.DecideBatchStart(view_));
+  ReportStatus(/*incarnation=*/7);  // The last attempt may have caused this restart.
+  EXPECT_FALSE(classifier_.DecideBatchStart(view_));
+  base_.AdvanceTime(29s);  // The attempts took 30 s.
+  EXPECT_FALSE(classifier_.DecideBatchStart(view_));
+  base_.AdvanceTime(1s);
+  EXPECT_TRUE(classifier_.DecideBatchStart(view_));
+  EXPECT_TRUE(FailAttempt({.suspects = {NodeId(0)}}, /*incarnation=*/8).are_batches_faulty);
+}
+
+TEST_F(FailureClassifierTest, CrashesThatContinueWithoutBatchesOnlyDeferThem) {
+  ExpectToleratedCrashes();
+  for (const uint64_t incarnation : {7, 8}) {
+    EXPECT_FALSE(classifier_.DecideBatchStart(view_));
+    ReportStatus(incarnation);
+  }
+  EXPECT_TRUE(classifier_.DecideBatchStart(view_));
+  const auto diagnosis = FailAttempt({.suspects = {NodeId(0)}}, /*incarnation=*/9);
+  EXPECT_FALSE(diagnosis.are_batches_faulty);
+  EXPECT_TRUE(diagnosis.defers_batches);
+}
+
+// The new process answers every ping, so the failures have no suspect.
+TEST_F(FailureClassifierTest, QuickRestartsOfOneReplicaDoNotCount) {
+  view_.Insert(base_.topology().GetServer(PartitionId(0), 1));
+  for (uint64_t incarnation = 1; incarnation <= 12; ++incarnation) {
+    EXPECT_FALSE(FailAttempt({}, incarnation).are_batches_faulty);
+    EXPECT_TRUE(classifier_.DecideBatchStart(view_));
   }
 }
 
