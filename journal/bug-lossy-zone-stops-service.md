@@ -10,7 +10,8 @@ docs/failures.md admitted the stops. A model reviewing the journal showed them i
   until 40 status intervals pass without one. Any connected server that holds the state replaces a faulty one.
 - **Test.** `LossyZoneTest.RefusesNoScoreAndNoBatch` replaces two tests that asserted the violations.
 - **Cost.** A few bytes in each status. A server that is cut off three times in close succession returns 4 s later.
-- **Open.** If most servers have gaps, the coordinator is in the lossy zone, and it marks none as faulty. No batch is refused, but scores are:
-  `KnownIssueTest.CoordinatorInALossyZoneGetsScoresRefused`. Each controller could count the gaps, and compare them in its connectivity. That was not tried.
-  Losses only between servers leave no gap.
+- **A coordinator in that zone** sees gaps from most servers, and marks none as faulty. Scores were refused in 12 of 12 seeds. Now every controller counts the gaps, and
+  compares them in its connectivity, so that coordinator resigns, and its successor already knows the lossy servers. That costs one takeover.
+  `LossyZoneTest.CoordinatorInTheZoneRefusesNoScoreAndNoBatch` passed the seeds 81 to 180. With three gaps for each server instead of two, one of 180 seeds refused scores for 5.4 s.
+- **Open.** Losses only between servers leave no gap. A zone with half of the servers or more looks like the healthy side. Neither was tested.
 - **Limits of the evidence.** The messages vanish, while TCP would delay them. Random link stalls of 0.2 to 1.4 s gave commit gaps of at most 640 ms and no refusal, in 10 runs. It was not run on real processes.

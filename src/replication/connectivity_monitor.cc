@@ -11,7 +11,7 @@ namespace {
 auto GetSortKey(const wire::Connectivity& connectivity) {
   return std::tuple(connectivity.has_log_majority(), connectivity.has_stable_log_majority(),
                     connectivity.covers_every_partition(), connectivity.gateway_count(),
-                    connectivity.reaches_half_of_each_group());
+                    connectivity.reaches_half_of_each_group(), !connectivity.has_lossy_links());
 }
 
 }  // namespace
@@ -72,6 +72,7 @@ TimePoint ConnectivityMonitor::Advance(const wire::Record& head, const wire::Sta
   disconnected_servers_ = {};
   connectivity_.set_covers_every_partition(choice.has_value());
   connectivity_.set_gateway_count(choice ? choice->gateways.size() : 0);
+  connectivity_.set_has_lossy_links(reports_.HasLossyLinks());
   connectivity_.set_reaches_half_of_each_group(true);
   for (uint32_t index = 0; index < topology.partition_count; ++index) {
     const std::vector<NodeId>& members = topology.ListGroupMembers(PartitionId(index));

@@ -4,6 +4,14 @@
 #include "runtime/traffic_counters.h"
 
 namespace neurocut::replication {
+namespace {
+
+// A server is lossy after this many gaps in its reports, until as many reports as the window has
+// arrive without one. A cut of any length is a single gap.
+constexpr uint32_t kMinLossCount = 3;
+constexpr int kLossWindowReportCount = 40;
+
+}  // namespace
 
 ReportTable::ReportTable(runtime::Environment& environment)
     : environment_(environment),
@@ -29,11 +37,18 @@ bool ReportTable::ObserveReport(NodeId node, const wire::Timestamp& timestamp,
 }
 
 void ReportTable::ObserveServerStatus(NodeId server, const wire::ServerStatus& status) {
-  if (environment_.topology().GetRole(server) != runtime::Role::kServer ||
-      !ObserveReport(server, status.timestamp(), status.failures())) {
-    return;
-  }
+  if (environment_.topology().GetRole(server) != runtime::Role::kServer) return;
   Entry& entry = entries_[server.value()];
+  const bool is_same_process = status.timestamp().incarnation() == entry.timestamp.incarnation();
+  if (!ObserveReport(server, status.timestamp(), status.failures())) return;
+  entry.is_previous_status_lost =
+      is_same_process && status.report().status_count() > entry.status_count + 1;
+  entry.status_count = status.report().status_count();
+  if (entry.is_previous_status_lost) {
+    if (entry.report_time > entry.loss_time + 2 * GetLossWindow()) entry.loss_count = 0;
+    ++entry.loss_count;
+    entry.loss_time = entry.report_time;
+  }
   entry.state = status.has_state() ? std::optional(status.state()) : std::nullopt;
   entry.has_missing_state = status.has_missing_state();
   entry.checkpoints = status.checkpoints();
@@ -72,6 +87,35 @@ bool ReportTable::IsReporting(NodeId node) const {
 bool ReportTable::IsReportingSteadily(NodeId node) const {
   return GetSilenceDuration(node) < min_gap_ &&
          environment_.GetTime() - entries_[node.value()].gap_end_time >= min_gap_;
+}
+
+Duration ReportTable::GetLossWindow() const {
+  return kLossWindowReportCount * environment_.tuning().GetStatusInterval(environment_.topology());
+}
+
+runtime::ServerSet ReportTable::SelectServersWithLosses(uint32_t min_loss_count) const {
+  const TimePoint window_start_time = environment_.GetTime() - GetLossWindow();
+  runtime::ServerSet servers;
+  for (uint32_t index = 0; index < environment_.topology().server_count(); ++index) {
+    const Entry& entry = entries_[index];
+    if (entry.loss_time >= window_start_time && entry.loss_count >= min_loss_count) {
+      servers.Insert(NodeId(index));
+    }
+  }
+  return servers;
+}
+
+bool ReportTable::IsMajority(const runtime::ServerSet& servers) const {
+  return 2 * servers.ListServers().size() > environment_.topology().server_count();
+}
+
+bool ReportTable::HasLossyLinks() const {
+  return IsMajority(SelectServersWithLosses(2));  // One cut gives each server a single gap.
+}
+
+runtime::ServerSet ReportTable::GetLossyServers() const {
+  if (IsMajority(SelectServersWithLosses(1))) return {};
+  return SelectServersWithLosses(kMinLossCount);
 }
 
 bool ReportTable::HoldsState(NodeId server, const wire::StateId& state,

@@ -25,6 +25,16 @@ class ReportTable {
   // Whether the node has reported without a recent gap. Only then does its silence toward a peer
   // show a broken link, and not a pause or a restart.
   bool IsReportingSteadily(NodeId node) const;
+  // Whether the network has lost the status before the server's last one.
+  bool IsPreviousStatusLost(NodeId server) const {
+    return entries_[server.value()].is_previous_status_lost;
+  }
+  // Whether the network keeps losing the statuses of most servers. The fault is then near this
+  // controller.
+  bool HasLossyLinks() const;
+  // The servers whose statuses the network keeps losing, or none if most servers have a recent
+  // loss, since the others are then no better for the gateways.
+  runtime::ServerSet GetLossyServers() const;
   // Whether the server is reporting and holds `state`. One in the view may still report its base.
   bool HoldsState(NodeId server, const wire::StateId& state, const runtime::ServerSet& view) const;
   // For each partition, the reporting servers that can read its checkpoint of `state`.
@@ -37,6 +47,10 @@ class ReportTable {
     wire::Timestamp timestamp;
     TimePoint report_time;
     TimePoint gap_end_time;
+    uint64_t status_count = 0;
+    bool is_previous_status_lost = false;
+    uint32_t loss_count = 0;  // Gaps in the sequence of its statuses, in close succession.
+    TimePoint loss_time = kDistantPast;
     bool is_disk_stalled = false;
     std::optional<wire::StateId> state;
     bool has_missing_state = false;
@@ -47,6 +61,9 @@ class ReportTable {
   // Returns false, with no effect, if a later report has arrived.
   bool ObserveReport(NodeId node, const wire::Timestamp& timestamp,
                      const wire::FailureReport& report);
+  Duration GetLossWindow() const;
+  runtime::ServerSet SelectServersWithLosses(uint32_t min_loss_count) const;
+  bool IsMajority(const runtime::ServerSet& servers) const;
 
   runtime::Environment& environment_;
   // A node must be silent for at least this long before a peer finds it unreachable.

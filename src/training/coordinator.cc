@@ -31,6 +31,7 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
       log_(log),
       election_(election),
       peers_(peers),
+      reports_(connectivity.reports()),
       epoch_(election.locator().epoch()),
       start_time_(environment.GetTime()),
       membership_(environment, connectivity),
@@ -91,8 +92,8 @@ void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
   if (attempt_) attempt_->HandleProgress(server, status.attempt_progress());
   full_history_servers_.erase(server);
   if (status.attempt_progress().is_history_full()) full_history_servers_.insert(server);
-  const bool has_lost_report = membership_.HandleStatus(server, std::move(status));
-  if (has_lost_report && membership_.view().Contains(server))
+  membership_.HandleStatus(server, std::move(status));
+  if (reports_.IsPreviousStatusLost(server) && membership_.view().Contains(server))
     failure_classifier_.ObserveNetworkFault();
   failure_classifier_.ObserveStatus(server, timestamp);
   environment_.Send(

@@ -92,6 +92,7 @@ class Coordinator {
   replication::LogReplica& log_;
   replication::Election& election_;
   const replication::PeerTracker& peers_;
+  const replication::ReportTable& reports_;
   const Epoch epoch_;
   const TimePoint start_time_;
 

@@ -7,11 +7,6 @@
 namespace neurocut::training {
 namespace {
 
-// A server is lossy after this many gaps in its reports, until as many reports as the window has
-// arrive without one. A cut of any length is a single gap.
-constexpr uint32_t kMinLossCount = 3;
-constexpr int kLossWindowReportCount = 40;
-
 runtime::ServerSet MergeServers(runtime::ServerSet servers, const runtime::ServerSet& others) {
   for (const NodeId server : others.ListServers()) servers.Insert(server);
   return servers;
@@ -140,48 +135,21 @@ std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& st
   return partitions;
 }
 
-bool Membership::HandleStatus(NodeId server, wire::ServerStatus status) {
+void Membership::HandleStatus(NodeId server, wire::ServerStatus status) {
   Server& entry = servers_[server.value()];
-  bool has_lost_report = false;
   if (status.timestamp().incarnation() != entry.status.timestamp().incarnation()) {
     entry.first_report_version = Version(state_.version());
   } else if (status.timestamp().time_ns() < entry.status.timestamp().time_ns()) {
-    return false;
-  } else {
-    has_lost_report = status.report().status_count() > entry.status.report().status_count() + 1;
+    return;
   }
   entry.status = std::move(status);
   entry.status_time = environment_.GetTime();
-  if (has_lost_report) {
-    if (entry.status_time > entry.loss_time + 2 * GetLossWindow()) entry.loss_count = 0;
-    ++entry.loss_count;
-    entry.loss_time = entry.status_time;
-  }
   // A report of an older missing state may have been sent before the server joined.
   if (view_.Contains(server) && entry.status.has_missing_state() &&
       Version(entry.status.missing_state().version()) >= entry.join_version &&
       entry.status.missing_state().version() <= state_.version()) {
     Exclude({server}, "it does not hold the committed state");
   }
-  return has_lost_report;
-}
-
-Duration Membership::GetLossWindow() const {
-  return kLossWindowReportCount * environment_.tuning().GetStatusInterval(environment_.topology());
-}
-
-void Membership::UpdateLossyServers() {
-  const TimePoint window_start_time = environment_.GetTime() - GetLossWindow();
-  lossy_servers_ = {};
-  size_t affected_count = 0;
-  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
-    const Server& entry = servers_[server.value()];
-    if (entry.loss_time < window_start_time) continue;
-    ++affected_count;
-    if (entry.loss_count >= kMinLossCount) lossy_servers_.Insert(server);
-  }
-  // The fault is then near this controller, and the other servers are no better for the gateways.
-  if (2 * affected_count > servers_.size()) lossy_servers_ = {};
 }
 
 bool Membership::HasFault(NodeId server) const {
@@ -291,7 +259,7 @@ void Membership::ExcludeUnreachableServers() {
   servers = connectivity_.disconnected_servers().ListServers();
   std::erase_if(servers, [this](NodeId server) { return IsPauseAwaited(server); });
   Exclude(servers, "it has a broken link to the coordinator or to another server");
-  UpdateLossyServers();
+  lossy_servers_ = connectivity_.reports().GetLossyServers();
   ExcludeFaultyServers();
 }
 

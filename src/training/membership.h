@@ -64,8 +64,7 @@ class Membership {
   // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
   std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
 
-  // Returns whether the network has lost an earlier report.
-  bool HandleStatus(NodeId server, wire::ServerStatus status);
+  void HandleStatus(NodeId server, wire::ServerStatus status);
   // Replaces the state, and the view with `view`.
   void Reset(const wire::StateId& state, const runtime::ServerSet& view);
   // Removes `servers` from the view and from the present attempt, and delays their return.
@@ -101,12 +100,8 @@ class Membership {
     bool is_excluded_since_commit = false;
     TimePoint exclusion_time = kDistantPast;
     Duration admission_delay{};
-    uint32_t loss_count = 0;  // Gaps in the sequence of its reports, in close succession.
-    TimePoint loss_time = kDistantPast;
   };
 
-  Duration GetLossWindow() const;
-  void UpdateLossyServers();
   bool HasFault(NodeId server) const;
   // Whether its group has servers without a fault, and a gateway reaches it but none of those.
   bool IsNeededByGateway(NodeId server) const;

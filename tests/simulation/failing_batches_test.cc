@@ -254,14 +254,22 @@ ClientCounters RunWithLossyZone(Simulation& run, bool includes_coordinator) {
   return run.clients.TakeCounters();
 }
 
-TEST(LossyZoneTest, RefusesNoScoreAndNoBatch) {
-  const auto run_scenario = [](Simulation& run) {
-    const ClientCounters counters = RunWithLossyZone(run, /*includes_coordinator=*/false);
+void ExpectServiceWithLossyZone(bool includes_coordinator, uint64_t seed_count) {
+  const auto run_scenario = [=](Simulation& run) {
+    const ClientCounters counters = RunWithLossyZone(run, includes_coordinator);
     EXPECT_EQ(counters.refused_score_count, 0);
     EXPECT_EQ(counters.failed_batch_count, 0);
     EXPECT_GT(counters.acknowledged_batch_count, 100);
   };
-  RunScenario({.partition_count = 4}, run_scenario, 4);
+  RunScenario({.partition_count = 4}, run_scenario, seed_count);
+}
+
+TEST(LossyZoneTest, RefusesNoScoreAndNoBatch) {
+  ExpectServiceWithLossyZone(/*includes_coordinator=*/false, /*seed_count=*/4);
+}
+
+TEST(LossyZoneTest, CoordinatorInTheZoneRefusesNoScoreAndNoBatch) {
+  ExpectServiceWithLossyZone(/*includes_coordinator=*/true, /*seed_count=*/12);
 }
 
 TEST(LossyZoneTest, FaultyStandbyServesAGatewayThatReachesNoOtherServer) {
@@ -285,18 +293,6 @@ TEST(LossyZoneTest, FaultyStandbyServesAGatewayThatReachesNoOtherServer) {
     EXPECT_EQ(run.clients.counters().refused_score_count, 0);
     run.cluster.set_interceptor(nullptr);
   });
-}
-
-// An open bug, so this asserts the violation: journal/bug-lossy-zone-stops-service.md.
-TEST(KnownIssueTest, CoordinatorInALossyZoneGetsScoresRefused) {
-  uint64_t refused_score_count = 0;
-  const auto run_scenario = [&](Simulation& run) {
-    const ClientCounters counters = RunWithLossyZone(run, /*includes_coordinator=*/true);
-    refused_score_count += counters.refused_score_count;
-    EXPECT_EQ(counters.failed_batch_count, 0);
-  };
-  RunScenario({.partition_count = 4}, run_scenario, 12);
-  EXPECT_GT(refused_score_count, 0);
 }
 
 }  // namespace
