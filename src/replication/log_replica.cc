@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kMaxQueuedBytes = 256 << 20;
 constexpr int kMaxRequestedRecords = 512;
 constexpr int kMaxRequestedSegments = 32;
+constexpr Duration kBlockCheckInterval = 5s;
 
 Status CheckArithmeticVersion(const wire::Record& record) {
   if (model::IsKnownArithmeticVersion(record.arithmetic_version())) return OkStatus();
@@ -41,6 +42,8 @@ void LogReplica::Load(storage::LogContents contents) {
     environment_.Log(runtime::Severity::kWarning,
                      report + "; peers will supply whatever is missing");
   }
+  if (contents.has_read_error)
+    next_block_check_time_ = environment_.GetTime() + kBlockCheckInterval;
   if (contents.applied_batch_table) {
     InstallStoredSnapshot(*std::move(contents.applied_batch_table));
     stored_applied_batch_table_version_ = applied_batch_table_.version();
@@ -211,6 +214,7 @@ void LogReplica::QueueBlock(storage::BlockType type, Version version, std::strin
 
 void LogReplica::Advance() {
   if (has_failed_write_) return FreeSpaceAndHaltIfDue();
+  CheckUnreadableBlocksIfDue();
   if (incomplete_snapshot_ &&
       Version(incomplete_snapshot_->version()) <= applied_batch_table_.version()) {
     incomplete_snapshot_.reset();
@@ -220,6 +224,26 @@ void LogReplica::Advance() {
   if (!is_writing_ && !queued_blocks_.empty()) WriteQueuedBlocks();
   StoreAppliedBatchTableAndTrim();
   AdvanceDurableVersion();
+}
+
+// If no peer completes the log, a block that was unreadable at the start may be its only copy.
+void LogReplica::CheckUnreadableBlocksIfDue() {
+  if (environment_.GetTime() < next_block_check_time_) return;
+  next_block_check_time_ = environment_.GetTime() + kBlockCheckInterval;
+  const std::optional<Version> version =
+      std::min(durable_version_, std::optional(applied_batch_table_.version()));
+  if (std::exchange(last_complete_version_, version) != version ||
+      (!records_.empty() && version >= records_.rbegin()->first)) {
+    return;
+  }
+  next_block_check_time_ = kDistantFuture;
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskWrite,
+      [this] { return files_.CheckUnreadableBlocks(); },
+      [this](const Status& status) {
+        next_block_check_time_ = environment_.GetTime() + kBlockCheckInterval;
+        if (!status.ok()) environment_.Halt(status);
+      });
 }
 
 void LogReplica::WriteQueuedBlocks() {

@@ -112,6 +112,7 @@ class LogReplica {
   void StoreAppliedBatchTableAndTrim();
   void HaltAfterFailedWrite(Status error);
   void FreeSpaceAndHaltIfDue();
+  void CheckUnreadableBlocksIfDue();
 
   runtime::Environment& environment_;
   storage::LogFiles files_;  // Only disk jobs use its methods that are not thread-safe.
@@ -131,6 +132,8 @@ class LogReplica {
   bool has_received_record_ = false;
   bool has_failed_write_ = false;
   std::optional<PendingHalt> pending_halt_;
+  TimePoint next_block_check_time_ = kDistantFuture;
+  std::optional<Version> last_complete_version_;  // At the last of those checks.
   std::optional<Version> durable_version_;
 
   std::vector<storage::LogBlock> queued_blocks_;

@@ -8,6 +8,7 @@
 namespace neurocut::storage {
 namespace {
 
+constexpr std::string_view kDamagedBlockText = "has a damaged or incomplete block";
 constexpr std::array<char, 8> kMagic = {'n', 'e', 'u', 'r', 'o', 'c', 'u', 't'};
 
 struct FileHeader {
@@ -105,8 +106,11 @@ StatusOr<Block> ReadBlock(runtime::Directory& directory, const std::string& name
       return Block{header->type, std::move(payload), payload_offset + header->size};
     }
   }
-  return MakeError(StatusCode::kDataLoss, "{} has a damaged or incomplete block at offset {}", name,
-                   offset);
+  return MakeError(StatusCode::kDataLoss, "{} {} at offset {}", name, kDamagedBlockText, offset);
+}
+
+bool IsBlockReadError(const Status& status) {
+  return absl::IsDataLoss(status) && !GetMessage(status).contains(kDamagedBlockText);
 }
 
 StatusOr<uint64_t> FindNextBlock(runtime::Directory& directory, const std::string& name,

@@ -71,6 +71,8 @@ Status CheckFileHeader(runtime::Directory& directory, const std::string& name,
 
 // Fails with kDataLoss if the block is cut short, damaged or was written for another offset.
 StatusOr<Block> ReadBlock(runtime::Directory& directory, const std::string& name, uint64_t offset);
+// Whether ReadBlock's kDataLoss came from the disk and not from the content. It may be transient.
+bool IsBlockReadError(const Status& status);
 
 // Returns the offset of the first intact block header after `offset`, or `file_size`.
 StatusOr<uint64_t> FindNextBlock(runtime::Directory& directory, const std::string& name,

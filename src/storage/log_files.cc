@@ -49,7 +49,25 @@ StatusOr<LogContents> LogFiles::Open() {
   if (!retained_.files().empty())
     file_number_ = std::max(file_number_, retained_.files().rbegin()->first);
   RETURN_IF_ERROR(directory_.Sync());
+  contents.has_read_error = !unreadable_offsets_.empty();
   return contents;
+}
+
+StatusOr<Block> LogFiles::ReadBlockAndRecordError(const std::string& name, uint64_t offset) {
+  StatusOr<Block> block = ReadBlock(directory_, name, offset);
+  if (IsBlockReadError(block.status())) unreadable_offsets_.emplace(name, offset);
+  return block;
+}
+
+Status LogFiles::CheckUnreadableBlocks() {
+  for (const auto& [name, offset] : unreadable_offsets_) {
+    if (!ReadBlock(directory_, name, offset).ok()) continue;
+    return MakeError(StatusCode::kUnavailable,
+                     "{} was unreadable at offset {} when this process started, and is readable "
+                     "now; restart the controller to load it",
+                     name, offset);
+  }
+  return OkStatus();
 }
 
 Status LogFiles::ReadAppliedBatchTable(std::span<const std::string> file_names,
@@ -58,7 +76,7 @@ Status LogFiles::ReadAppliedBatchTable(std::span<const std::string> file_names,
       CheckFileHeader(directory_, kAppliedBatchTableName, kAppliedBatchTableFormatVersion),
       contents));
   ASSIGN_OR_RETURN(const Block block,
-                   ReadBlock(directory_, kAppliedBatchTableName, kFirstBlockOffset));
+                   ReadBlockAndRecordError(kAppliedBatchTableName, kFirstBlockOffset));
   wire::AppliedBatchTableSnapshot applied_batch_table;
   if (block.type != BlockType::kAppliedBatchTable ||
       !applied_batch_table.ParseFromString(block.payload)) {
@@ -82,7 +100,7 @@ StatusOr<std::string> LogFiles::ReadAppliedBatchTablePage(std::span<const std::s
   if (std::ranges::find(file_names, name) == file_names.end()) {
     return MakeError(StatusCode::kDataLoss, "{} is missing", name);
   }
-  ASSIGN_OR_RETURN(Block page, ReadBlock(directory_, name, kFirstBlockOffset));
+  ASSIGN_OR_RETURN(Block page, ReadBlockAndRecordError(name, kFirstBlockOffset));
   if (HashBytes(page.payload) != hash) {
     return MakeError(StatusCode::kDataLoss, "the content of {} has another hash", name);
   }
@@ -98,7 +116,7 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
   ASSIGN_OR_RETURN(const uint64_t file_size, directory_.GetFileSize(name));
   LogFileSummary& file = files_[file_number] = {name, file_size};
   for (uint64_t offset = kFirstBlockOffset; offset < file_size;) {
-    const StatusOr<Block> block = ReadBlock(directory_, name, offset);
+    const StatusOr<Block> block = ReadBlockAndRecordError(name, offset);
     if (!block.ok()) {
       RETURN_IF_ERROR(TolerateDamage(block.status(), contents));
       ASSIGN_OR_RETURN(offset, FindNextBlock(directory_, name, offset, file_size));
@@ -146,6 +164,7 @@ Status LogFiles::WriteAppliedBatchTableFile(const std::string& name, BlockType t
                    BlockWriter::Create(directory_, kTemporaryAppliedBatchTableName,
                                        kAppliedBatchTableFormatVersion));
   RETURN_IF_ERROR(writer.Append(type, payload).status());
+  unreadable_offsets_.erase(name);
   return writer.Publish(name);
 }
 
@@ -176,7 +195,8 @@ Status LogFiles::RemoveBefore(Version version) {
   // Ending the open file here lets a later call remove it, however slowly the log grows.
   writer_.reset();
   for (auto file = files_.begin(); file != files_.end();) {
-    if (Version(file->second.newest_version) >= version) {
+    if (Version(file->second.newest_version) >= version ||
+        unreadable_offsets_.contains(file->second.name)) {
       ++file;
       continue;
     }

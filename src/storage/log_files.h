@@ -52,6 +52,7 @@ struct LogContents {
   // The batches have no rows or labels here; ReadSegment returns those.
   std::vector<std::pair<wire::Segment, LogLocation>> segments;
   std::vector<std::string> damage_reports;
+  bool has_read_error = false;
 };
 
 // Files are only appended to, and never after a restart, so damage is skipped and nothing is ever
@@ -71,7 +72,8 @@ class LogFiles {
   // `snapshot` is a serialized wire::AppliedBatchTableSnapshot. The pages that it names,
   // `page_hashes`, must be stored. Removes all others.
   Status StoreAppliedBatchTable(std::string_view snapshot, std::span<const uint64_t> page_hashes);
-  // Removes or retains the files that hold nothing of `version` or later.
+  // Removes or retains the files that hold nothing of `version` or later. A file with an unreadable
+  // block may hold any version.
   Status RemoveBefore(Version version);
   // Stores the limit on the retained files, and removes the oldest ones beyond it.
   Status SetRetentionLimit(uint64_t byte_count) { return retained_.SetLimit(byte_count); }
@@ -82,6 +84,8 @@ class LogFiles {
   // Turns those files into retained ones with consecutive numbers, which keeps their order.
   Status RetainCopies();
   Status DiscardCopies();
+  // Fails if a block that Open could not read has become readable.
+  Status CheckUnreadableBlocks();
   // Returns the files for ReadBlocks.
   StatusOr<LogFileSummaries> PrepareRead(const wire::LogRead& read);
 
@@ -94,6 +98,7 @@ class LogFiles {
   }
 
  private:
+  StatusOr<Block> ReadBlockAndRecordError(const std::string& name, uint64_t offset);
   Status ScanFile(uint64_t file_number, LogContents& contents);
   Status ReadAppliedBatchTable(std::span<const std::string> file_names, LogContents& contents);
   StatusOr<std::string> ReadAppliedBatchTablePage(std::span<const std::string> file_names,
@@ -105,6 +110,7 @@ class LogFiles {
   LogFileSummaries files_;
   RetainedLog retained_{directory_};
   std::set<std::string> intact_page_names_;
+  std::multimap<std::string, uint64_t> unreadable_offsets_;  // By file name.
   uint64_t file_number_ = 0;
   std::optional<BlockWriter> writer_;
   std::vector<LogFileSummary> copies_;

@@ -56,6 +56,23 @@ TEST(UnreadableSectorTest, LogLosesOnlyTheBlocksOfThatSector) {
   }
 }
 
+TEST(UnreadableSectorTest, TrimKeepsALogFileWithAnUnreadableBlock) {
+  BadSectorDirectory directory;
+  wire::Record record;
+  record.set_version(10);
+  const LogBlock block{BlockType::kRecord, Version(10), record.SerializeAsString()};
+  ASSERT_TRUE(LogFiles(directory).Append({&block, 1}).ok());
+
+  directory.bad_offset = 0;
+  LogFiles files(directory);
+  EXPECT_TRUE(files.Open().value().has_read_error);
+  EXPECT_EQ(files.RemoveBefore(Version(5)), OkStatus());
+  EXPECT_EQ(files.CheckUnreadableBlocks(), OkStatus());
+  directory.bad_offset.reset();
+  EXPECT_EQ(files.CheckUnreadableBlocks().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(LogFiles(directory).Open().value().records.size(), 1);
+}
+
 TEST(UnreadableSectorTest, CheckpointIsNotOfferedAndNotDeleted) {
   BadSectorDirectory directory;
   ASSERT_TRUE(CheckpointFileWriter(directory, {}, 1).AppendChunk("chunk", true).ok());

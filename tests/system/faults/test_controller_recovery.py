@@ -14,6 +14,7 @@ from harness.fault_cluster import FaultCluster
 from harness.namespaces import NamespaceCluster
 from harness.processes import TIMEOUT_SECONDS, read_process_state, wait_until
 from harness.workload import PAYMENT_MODEL, make_batch
+from test_full_log import restart_until_healthy
 
 
 def start_cluster_of(create_scenario, cluster_class, controller_count):
@@ -160,20 +161,46 @@ def test_node_whose_disk_hangs_exits_on_sigterm(create_scenario, name):
     wait_for_text(cluster, name, "a disk or compute job is still running")
 
 
-def test_unreadable_log_file_does_not_block_a_cold_start(create_scenario):
+def build_read_error_prefix(paths):
     if shutil.which("strace") is None:
         pytest.skip("needs strace")
+    return [
+        *("strace", "-D", "-f", "-qq", "-o", "/dev/null", "--inject=pread64:error=EIO"),
+        *(f"--trace-path={path}" for path in paths),
+    ]
+
+
+def test_unreadable_log_file_does_not_block_a_cold_start(create_scenario):
     cluster = start_cluster_of(create_scenario, FaultCluster, 3)
     expected_state = cluster.get_gateway().get_model_state()
     cluster.stop()
     directory = cluster.get_data_directory("controller-0")
     paths = [*directory.glob("log/log-*"), *directory.glob("etcd/member-*/member/snap/db")]
-    cluster.command_prefixes["controller-0"] = [
-        *("strace", "-D", "-f", "-qq", "-o", "/dev/null", "--inject=pread64:error=EIO"),
-        *(f"--trace-path={path}" for path in paths),
-    ]
+    cluster.command_prefixes["controller-0"] = build_read_error_prefix(paths)
     cluster.start()
     assert cluster.count_log_lines("Input/output error", "controller-0") > 0
+    assert cluster.get_gateway().get_model_state() == expected_state
+
+
+def test_cold_start_during_transient_read_errors_of_every_log(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    names = cluster.list_names("controller")
+    # A restart begins a new log file, so the older one stays readable.
+    cluster.stop()
+    cluster.start()
+    check_training(cluster)
+    expected_state = cluster.get_gateway().get_model_state()
+    cluster.stop()
+    paths = [max(cluster.get_data_directory(name).glob("log/log-*")) for name in names]
+    cluster.command_prefixes = dict.fromkeys(names, build_read_error_prefix(paths))
+    cluster.start_nodes(*cluster.nodes)
+    cluster.command_prefixes = {}
+    for name in names:
+        wait_for_text(cluster, name, "Input/output error")
+    for name in names:
+        status_text = Path(f"/proc/{cluster.processes[name].pid}/status").read_text()
+        os.kill(int(re.search(r"TracerPid:\s+([1-9]\d*)", status_text)[1]), signal.SIGKILL)
+    restart_until_healthy(cluster)
     assert cluster.get_gateway().get_model_state() == expected_state
 
 

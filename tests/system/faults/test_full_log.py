@@ -17,7 +17,7 @@ def restart_until_healthy(cluster):
         for name in cluster.list_names("controller"):
             if cluster.processes[name].poll() is not None:
                 cluster.launch_node(name)
-        nodes = cluster.get_gateway().get_status()["nodes"]
+        nodes = cluster.get_gateway().fetch_json("/v1/status")["nodes"]
         return {node["health"] for node in nodes} == {"healthy"}
 
     wait_until(is_healthy, "every controller has caught up")
