@@ -195,6 +195,13 @@ def test_nginx_serves_grpc_while_gateways_restart_in_turn(create_deployment, sta
         deployment.get_gateway(index).wait_until_healthy()
 
 
+def test_nginx_allows_a_stream_the_idle_time_of_the_gateway():
+    """Both directives default to 60 s."""
+    grpc_server = (SOURCE_DIRECTORY / "examples/proxies/nginx.conf").read_text().split("http2;")[1]
+    for directive in ("client_body_timeout", "grpc_read_timeout"):
+        assert f"{directive} 120s;" in grpc_server
+
+
 def test_nginx_stops_using_a_hung_gateway(create_deployment, start_proxy, capfd):
     deployment = create_deployment()
     deployment.start()
