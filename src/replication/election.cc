@@ -106,6 +106,7 @@ void Election::Write(const wire::Record* record, Epoch epoch) {
 void Election::StartOperation(int64_t expected_revision, std::string bytes) {
   operation_ = {expected_revision, std::move(bytes)};
   operation_->start_time = environment_.GetTime();
+  operation_->node_epoch = node_epoch_;
   if (log_.head() != nullptr) operation_->known_version = Version(log_.head()->version());
 }
 
@@ -267,6 +268,11 @@ void Election::FinishOperation(const runtime::RegisterValue& value) {
   const Epoch epoch(decision.epoch());
   const bool is_new_epoch = ObserveEpoch(epoch, NodeId(decision.coordinator()));
   if (AcceptLossIfRequested(record)) return;
+  // Only controllers on other data directories can have announced an epoch that the register lacks.
+  if (operation.node_epoch > epoch &&
+      operation.node_epoch.value() / kEpochsPerLoss == epoch.value() / kEpochsPerLoss) {
+    return WriteWithoutClaim(record, operation.node_epoch);
+  }
 
   const TimePoint now = environment_.GetTime();
   const bool is_read = operation.bytes.empty();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -42,6 +43,8 @@ class Election {
   // `last_loss` by then. The lost commits may have used the epochs up to `used_epoch`.
   void RequestLossAcceptance(const wire::AcceptedLoss& last_loss, Epoch used_epoch);
 
+  // A server or a gateway knows `epoch`, and ignores the coordinators of lower ones.
+  void ObserveNodeEpoch(Epoch epoch) { node_epoch_ = std::max(node_epoch_, epoch); }
   void ObserveHeartbeat(const wire::Heartbeat& heartbeat);
   // Sets the pre-vote and the connectivity fields.
   void FillHeartbeat(wire::Heartbeat& heartbeat) const;
@@ -59,6 +62,7 @@ class Election {
     std::string bytes;  // Empty for a read.
     // The register must not be behind this, the log's head when the operation began.
     std::optional<Version> known_version;
+    Epoch node_epoch;  // When the operation began.
     bool is_claim = false;
     TimePoint start_time;
     bool has_warned = false;
@@ -95,6 +99,7 @@ class Election {
   bool is_caught_up_ = false;
   bool is_coordinator_ = false;
   int64_t revision_ = 0;
+  Epoch node_epoch_;
   wire::AcceptedLoss accepted_loss_;
   std::optional<AcceptanceRequest> acceptance_request_;
   TimePoint last_coordinator_activity_time_;

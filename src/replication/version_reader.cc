@@ -89,6 +89,7 @@ void VersionReader::SendRead(ReadId read_id, const std::vector<NodeId>& receiver
   wire::VersionRead& read = *message.mutable_version_read();
   *read.mutable_timestamp() = clock_.TakeTimestamp();
   read.set_sequence(read_id.value());
+  read.set_known_epoch(known_epoch_.value());
   *read.mutable_failures() = failures_;
   *read.mutable_seen_record() = seen_record_id_;
   read.set_lacks_seen_record(seen_record_id_.has_hash() && !seen_record_);

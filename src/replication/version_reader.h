@@ -46,6 +46,7 @@ class VersionReader {
 
   void HandleCommitNotice(wire::Record record);
   void HandleReply(NodeId controller, wire::VersionReply& reply);
+  void set_known_epoch(Epoch epoch) { known_epoch_ = epoch; }
   // Later reads carry `failures` to the controllers.
   void set_failures(wire::FailureReport failures) { failures_ = std::move(failures); }
   // The next read that goes to every controller carries `traffic`.
@@ -71,6 +72,7 @@ class VersionReader {
 
   runtime::Environment& environment_;
   runtime::TimestampClock clock_;
+  Epoch known_epoch_;
   wire::FailureReport failures_;
   std::optional<wire::TrafficReport> traffic_;
   std::vector<Controller> controllers_;

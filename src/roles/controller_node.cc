@@ -39,6 +39,10 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (message.has_server_status()) reports_.ObserveServerStatus(sender, message.server_status());
   if (message.has_version_read()) reports_.ObserveVersionRead(sender, message.version_read());
   const bool is_in_history = CheckHistory(sender, message);
+  if (is_in_history) {
+    election_.ObserveNodeEpoch(Epoch(
+        std::max(message.server_status().known_epoch(), message.version_read().known_epoch())));
+  }
   // During a stop, heartbeats may still bring the missing commits.
   if (history_.is_stopped() && !message.has_heartbeat()) return SendHistoryError(sender, message);
   switch (message.body_case()) {

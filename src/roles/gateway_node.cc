@@ -59,6 +59,7 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
 
 void GatewayNode::ObserveHint(const wire::CoordinatorHint& hint) {
   if (!locator_.Observe(hint)) return;
+  versions_.set_known_epoch(locator_.epoch());
   UpdateRelay();
   batches_.ResubmitAll();
 }

@@ -89,6 +89,40 @@ def test_cluster_stops_until_the_newest_disks_return(
     assert cluster.get_gateway().get_model_state() == expected_state
 
 
+@pytest.mark.parametrize("restarted_role", ["server", "gateway"])
+def test_newest_disks_return_after_old_ones_announced_a_later_epoch(
+    create_scenario, tmp_path, restarted_role
+):
+    cluster, copies = start_and_copy_controllers(create_scenario)
+    for name, copy_directory in copies.items():
+        (copy_directory / "etcd").rename(tmp_path / f"{name}-etcd")
+    train_batches(cluster, 1)
+    # Controllers whose etcd is older than their log skip 1,000 epochs.
+    for name in copies:
+        shutil.rmtree(cluster.copy_disk(name) / "etcd")
+        (tmp_path / f"{name}-etcd").rename(copies[name] / "etcd")
+    train_batches(cluster, 40)
+    expected_state = cluster.get_gateway().get_model_state()
+    other_names = [name for name in cluster.nodes if name not in copies]
+    with cluster.pause_nodes(*other_names):
+        cluster.kill_nodes(*copies)
+        for name, copy_directory in copies.items():
+            cluster.get_data_directory(name).rename(tmp_path / name)
+            copy_directory.rename(cluster.get_data_directory(name))
+        cluster.start_nodes(*copies)
+        cluster.wait_for_log_line("coordinating epoch 100")
+    wait_for_loss_message(cluster)
+
+    restarted_names = [*copies, *cluster.list_names(restarted_role)]
+    cluster.kill_nodes(*restarted_names)
+    restore_controllers(cluster, {name: tmp_path / name for name in copies})
+    cluster.start_nodes(*restarted_names)
+    cluster.wait_until_healthy()
+    assert cluster.get_gateway().get_model_state() == expected_state
+    wait_until(lambda: cluster.fetch_report()["epoch"] > 1000, "the epoch exceeds the old disks'")
+    cluster.get_gateway().train_batch(make_batch(41, ROWS_PER_BATCH))
+
+
 def restore_controllers(cluster, copies):
     for name, copy_directory in copies.items():
         cluster.restore_disk(name, copy_directory)
