@@ -9,6 +9,7 @@ namespace neurocut::state {
 namespace {
 
 constexpr Duration kScrubInterval = 1s;
+constexpr Duration kReadRetryInterval = 5s;
 // A cursor is a file's index in the chain, followed by this many bits of file offset.
 constexpr int kOffsetBits = 48;
 
@@ -28,6 +29,10 @@ CheckpointStore::CheckpointStore(runtime::Environment& environment, runtime::Dir
         for (size_t index = 0; const wire::CheckpointHeader& header : listing->headers) {
           files_[GetKey(header)] = {header, listing->byte_counts[index++]};
         }
+        for (const wire::CheckpointHeader& header : listing->partial_headers) {
+          files_[GetKey(header)] = {
+              .header = header, .is_header_partial = true, .failed_offset = 0};
+        }
         is_scanned_ = true;
       });
 }
@@ -41,7 +46,10 @@ std::vector<const CheckpointStore::File*> CheckpointStore::FindChain(
   std::vector<const File*> chain;
   for (const wire::StateId* next = &state;; next = &chain.back()->header.parent()) {
     const auto file = files_.find({partition, Version(next->version())});
-    if (file == files_.end() || file->second.header.state() != *next) return {};
+    if (file == files_.end() || !file->second.is_offered() ||
+        file->second.header.state() != *next) {
+      return {};
+    }
     chain.push_back(&file->second);
     if (!file->second.header.has_parent()) break;
   }
@@ -70,7 +78,7 @@ std::optional<uint64_t> CheckpointStore::FindStreamId(PartitionId partition,
 Version CheckpointStore::GetNewestVersion(PartitionId partition) const {
   Version version;
   for (const auto& [key, file] : files_) {
-    if (key.first == partition) version = key.second;
+    if (key.first == partition && file.is_offered()) version = key.second;
   }
   return version;
 }
@@ -161,7 +169,8 @@ void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotR
   const bool is_replaced = request.has_chain_id() && request.chain_id() != chain_id;
   if (!request.damage_report().empty()) {
     if (chain.empty() || is_replaced) return;
-    return ReportDamage(GetKey(chain.back()->header), absl::DataLossError(request.damage_report()));
+    files_.at(GetKey(chain.back()->header)).is_withdrawn = true;
+    return ReportDamage(absl::DataLossError(request.damage_report()));
   }
   wire::Envelope message;
   message.mutable_snapshot_reply()->set_transfer_id(request.transfer_id());
@@ -169,12 +178,13 @@ void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotR
   if (file_index >= chain.size() || is_replaced) return environment_.Send(reader, message);
   message.mutable_snapshot_reply()->set_chain_id(chain_id);
   const wire::CheckpointHeader& header = chain[file_index]->header;
+  const uint64_t offset = request.cursor() - (file_index << kOffsetBits);
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskRead,
-      [&directory = directory_, header, offset = request.cursor() - (file_index << kOffsetBits)] {
+      [&directory = directory_, header, offset] {
         return storage::ReadCheckpointChunk(directory, header, offset);
       },
-      [this, reader, message = std::move(message), header, newest = chain.back()->header,
+      [this, reader, message = std::move(message), header, offset, newest = chain.back()->header,
        file_index](StatusOr<storage::CheckpointChunk> chunk) mutable {
         wire::SnapshotReply& reply = *message.mutable_snapshot_reply();
         if (chunk.ok()) {
@@ -186,28 +196,58 @@ void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotR
                                 chunk->next_offset);
           reply.set_is_last(ends_file && GetKey(header) == GetKey(newest));
         } else {
-          HandleReadError(header, chunk.status());
+          HandleReadError(header, offset, chunk.status());
         }
         environment_.Send(reader, message);
       });
 }
 
-void CheckpointStore::HandleReadError(const wire::CheckpointHeader& header, const Status& error) {
+void CheckpointStore::HandleReadError(const wire::CheckpointHeader& header, uint64_t offset,
+                                      const Status& error) {
   const Key key = GetKey(header);
-  if (IsListed(header) && !HasPendingWrite(key.first, key.second)) ReportDamage(key, error);
+  if (!IsListed(header) || HasPendingWrite(key.first, key.second)) return;
+  files_.at(key).failed_offset = offset;
+  files_.at(key).retry_time = environment_.GetTime() + kReadRetryInterval;
+  ReportDamage(error);
 }
 
-// The file stays on the disk for an operator, but is no longer offered.
-void CheckpointStore::ReportDamage(Key key, const Status& error) {
+void CheckpointStore::ReportDamage(const Status& error) {
   environment_.Log(runtime::Severity::kWarning, GetMessage(error));
-  files_.erase(key);
   report_change_();
 }
 
+void CheckpointStore::RetryFailedRead(File& file) {
+  file.retry_time = kDistantFuture;
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskRead,
+      [&directory = directory_, file]() -> StatusOr<File> {
+        const std::string name = storage::GetCheckpointName(file.header);
+        directory.EvictFile(name);
+        ASSIGN_OR_RETURN(const auto header, storage::ReadCheckpointHeader(directory, name));
+        File result{file.is_header_partial ? header.first : file.header};
+        RETURN_IF_ERROR(
+            storage::ReadCheckpointChunk(directory, result.header, *file.failed_offset).status());
+        ASSIGN_OR_RETURN(result.byte_count, directory.GetFileSize(name));
+        return result;
+      },
+      [this, key = GetKey(file.header)](const StatusOr<File>& result) {
+        const auto found = files_.find(key);
+        if (found == files_.end() || found->second.retry_time != kDistantFuture ||
+            found->second.is_withdrawn) {
+          return;  // It was removed, replaced or withdrawn during the read.
+        }
+        found->second.retry_time = environment_.GetTime() + kReadRetryInterval;
+        if (!result.ok()) return;
+        found->second = *result;
+        environment_.Log(runtime::Severity::kInfo,
+                         storage::GetCheckpointName(result->header) + " is readable again");
+        report_change_();
+      });
+}
+
 void CheckpointStore::WithdrawAfter(PartitionId partition, Version version) {
-  std::erase_if(files_, [&](const auto& file) {
-    return file.first.first == partition && file.first.second > version;
-  });
+  for (auto& [key, file] : files_)
+    file.is_withdrawn |= key.first == partition && key.second > version;
   for (auto stream = streams_.begin(); stream != streams_.end();) {
     const auto& [stream_id, entry] = *stream++;
     if (GetKey(entry.file->header()).first == partition) DiscardStream(stream_id);
@@ -228,21 +268,29 @@ void CheckpointStore::SetAsideLostState(const wire::StateId& state) {
 
 bool CheckpointStore::IsListed(const wire::CheckpointHeader& header) const {
   const auto file = files_.find(GetKey(header));
-  return file != files_.end() &&
+  return file != files_.end() && file->second.is_offered() &&
          file->second.header.SerializeAsString() == header.SerializeAsString();
 }
 
 void CheckpointStore::ScrubNextChunkIfDue() {
-  if (files_.empty() || environment_.GetTime() < next_scrub_time_) return;
-  next_scrub_time_ = kDistantFuture;
+  for (auto& [key, file] : files_) {
+    if (file.failed_offset && environment_.GetTime() >= file.retry_time) RetryFailedRead(file);
+  }
+  if (environment_.GetTime() < next_scrub_time_) return;
   if (scrub_offset_ == 0 || !IsListed(scrubbed_header_)) {
-    std::erase_if(unscrubbed_keys_, [this](Key key) { return !files_.contains(key); });
+    std::erase_if(unscrubbed_keys_, [this](Key key) {
+      return !files_.contains(key) || !files_.at(key).is_offered();
+    });
     if (unscrubbed_keys_.empty()) {
-      for (const auto& [key, file] : files_) unscrubbed_keys_.insert(key);
+      for (const auto& [key, file] : files_) {
+        if (file.is_offered()) unscrubbed_keys_.insert(key);
+      }
     }
+    if (unscrubbed_keys_.empty()) return;
     scrubbed_header_ = files_.at(unscrubbed_keys_.extract(unscrubbed_keys_.begin()).value()).header;
     scrub_offset_ = 0;
   }
+  next_scrub_time_ = kDistantFuture;
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskRead,
       [&directory = directory_, header = scrubbed_header_, offset = scrub_offset_] {
@@ -251,8 +299,8 @@ void CheckpointStore::ScrubNextChunkIfDue() {
       },
       [this](const StatusOr<storage::CheckpointChunk>& chunk) {
         next_scrub_time_ = environment_.GetTime() + kScrubInterval;
+        if (!chunk.ok()) HandleReadError(scrubbed_header_, scrub_offset_, chunk.status());
         scrub_offset_ = chunk.ok() ? chunk->next_offset : 0;
-        if (!chunk.ok()) HandleReadError(scrubbed_header_, chunk.status());
       });
 }
 
@@ -284,18 +332,30 @@ void CheckpointStore::RemoveSurplusCopy(PartitionId partition, const wire::State
   report_change_();
 }
 
+void CheckpointStore::AddAncestors(Key key, std::set<Key>& keys) const {
+  for (auto file = files_.find(key); file != files_.end(); file = files_.find(key)) {
+    keys.insert(key);
+    if (file->second.is_header_partial) {
+      for (auto older = files_.lower_bound({key.first, Version()}); older != file; ++older) {
+        keys.insert(older->first);
+      }
+    }
+    if (!file->second.header.has_parent()) return;
+    key.second = Version(file->second.header.parent().version());
+  }
+}
+
 void CheckpointStore::RemoveUnneededFiles() {
   std::set<Key> needed;
-  const auto mark_chain = [&](PartitionId partition, const wire::StateId& state) {
-    for (const File* file : FindChain(partition, state)) needed.insert(GetKey(file->header));
-  };
   for (const auto& [key, file] : files_) {
-    if (IsNeeded(key.second)) mark_chain(key.first, file.header.state());
+    if (IsNeeded(key.second)) AddAncestors(key, needed);
   }
   for (const auto& [stream_id, stream] : streams_) {
     const wire::CheckpointHeader& header = stream.file->header();
     needed.insert(GetKey(header));
-    if (header.has_parent()) mark_chain(PartitionId(header.partition()), header.parent());
+    if (header.has_parent()) {
+      AddAncestors({PartitionId(header.partition()), Version(header.parent().version())}, needed);
+    }
   }
   for (auto file = files_.begin(); file != files_.end();) {
     const Key key = (file++)->first;

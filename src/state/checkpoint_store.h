@@ -42,12 +42,14 @@ class CheckpointStore {
   void RemoveBefore(Version version, std::vector<Version> retained_versions = {});
   // Removes that checkpoint although it is retained, unless a later one has it as an ancestor.
   void RemoveSurplusCopy(PartitionId partition, const wire::StateId& state);
-  // Stops offering the checkpoints of `partition` after `version`. The files stay on the disk.
+  // Stops offering the checkpoints of `partition` after `version`. The files stay while they are
+  // needed.
   void WithdrawAfter(PartitionId partition, Version version);
   // Renames the files of `state`, whose commit is lost, so that only an operator uses them again.
   void SetAsideLostState(const wire::StateId& state);
   // Reads one chunk a second, of each file in turn. A damaged file is no longer listed, so the
-  // coordinator has it replaced before a recovery needs it.
+  // coordinator has it replaced before a recovery needs it. It also repeats the reads that have
+  // failed, and lists a file again once that succeeds.
   void ScrubNextChunkIfDue();
 
  private:
@@ -55,6 +57,12 @@ class CheckpointStore {
   struct File {
     wire::CheckpointHeader header;
     uint64_t byte_count = 0;
+    bool is_header_partial = false;         // See storage::CheckpointListing.
+    std::optional<uint64_t> failed_offset;  // Of a read that has not succeeded since it failed.
+    TimePoint retry_time = kDistantPast;    // Of that read. kDistantFuture while it is repeated.
+    bool is_withdrawn = false;              // Its values may be wrong.
+
+    bool is_offered() const { return !failed_offset && !is_withdrawn; }
   };
   struct Stream {
     std::shared_ptr<storage::CheckpointFileWriter>
@@ -72,8 +80,11 @@ class CheckpointStore {
   void FinishWrite(NodeId writer, uint64_t stream_id, bool is_last, const Status& status);
   void Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed);
   // Ignores `error` if the file may have been removed or replaced during the read.
-  void HandleReadError(const wire::CheckpointHeader& header, const Status& error);
-  void ReportDamage(Key key, const Status& error);
+  void HandleReadError(const wire::CheckpointHeader& header, uint64_t offset, const Status& error);
+  void ReportDamage(const Status& error);
+  void RetryFailedRead(File& file);
+  // Adds the file `key` and every file that may be its ancestor, whether or not they are offered.
+  void AddAncestors(Key key, std::set<Key>& keys) const;
   void RemoveUnneededFiles();
   void DiscardStream(uint64_t stream_id);
   void RemoveFile(Key key);

@@ -1,32 +1,34 @@
 #include "storage/checkpoint_files.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 namespace neurocut::storage {
 namespace {
 
 constexpr std::string_view kCheckpointPrefix = "checkpoint-";
 constexpr std::string_view kTemporaryPrefix = "incomplete-";
-constexpr uint64_t kMaxHeaderBytes = 4096;
 
-// Returns the header and the offset of the first chunk.
-StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadHeader(runtime::Directory& directory,
-                                                                 const std::string& name) {
-  RETURN_IF_ERROR(CheckFileHeader(directory, name, kCheckpointFormatVersion));
-  ASSIGN_OR_RETURN(const Block block, ReadBlock(directory, name, kFirstBlockOffset));
-  wire::CheckpointHeader header;
-  if (block.type != BlockType::kCheckpointHeader || !header.ParseFromString(block.payload) ||
-      GetCheckpointName(header) != name ||
-      (header.has_parent() && header.parent().version() >= header.state().version())) {
-    return MakeError(StatusCode::kDataLoss, "{} does not hold the checkpoint that it is named for",
-                     name);
+std::optional<wire::CheckpointHeader> ParseCheckpointName(const std::string& name) {
+  const std::vector<std::string> parts = absl::StrSplit(name, '-');
+  uint32_t partition = 0;
+  uint64_t version = 0;
+  if (parts.size() != 3 || !absl::SimpleAtoi(parts[1], &partition) ||
+      !absl::SimpleAtoi(parts[2], &version)) {
+    return std::nullopt;
   }
-  return std::pair(std::move(header), block.next_offset);
+  wire::CheckpointHeader header;
+  header.set_partition(partition);
+  header.mutable_state()->set_version(version);
+  if (GetCheckpointName(header) != name) return std::nullopt;
+  return header;
 }
 
 // Returns the offset of the first chunk.
 StatusOr<uint64_t> CheckHeader(runtime::Directory& directory,
                                const wire::CheckpointHeader& expected) {
   const std::string name = GetCheckpointName(expected);
-  ASSIGN_OR_RETURN(const auto header, ReadHeader(directory, name));
+  ASSIGN_OR_RETURN(const auto header, ReadCheckpointHeader(directory, name));
   if (header.first.SerializeAsString() != expected.SerializeAsString()) {
     return MakeError(StatusCode::kDataLoss, "{} has been replaced by another file", name);
   }
@@ -40,21 +42,35 @@ std::string GetCheckpointName(const wire::CheckpointHeader& header) {
                      header.state().version());
 }
 
+StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadCheckpointHeader(
+    runtime::Directory& directory, const std::string& name) {
+  RETURN_IF_ERROR(CheckFileHeader(directory, name, kCheckpointFormatVersion));
+  ASSIGN_OR_RETURN(const Block block, ReadBlock(directory, name, kFirstBlockOffset));
+  wire::CheckpointHeader header;
+  if (block.type != BlockType::kCheckpointHeader || !header.ParseFromString(block.payload) ||
+      GetCheckpointName(header) != name ||
+      (header.has_parent() && header.parent().version() >= header.state().version())) {
+    return MakeError(StatusCode::kDataLoss, "{} does not hold the checkpoint that it is named for",
+                     name);
+  }
+  return std::pair(std::move(header), block.next_offset);
+}
+
 StatusOr<CheckpointListing> ScanCheckpoints(runtime::Directory& directory) {
   CheckpointListing listing;
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListFiles());
   for (const std::string& name : names) {
     if (name.starts_with(kTemporaryPrefix)) RETURN_IF_ERROR(directory.RemoveFile(name));
     if (!name.starts_with(kCheckpointPrefix)) continue;
-    auto header = ReadHeader(directory, name);
+    auto header = ReadCheckpointHeader(directory, name);
     if (header.ok()) {
       listing.headers.push_back(std::move(header->first));
       ASSIGN_OR_RETURN(listing.byte_counts.emplace_back(), directory.GetFileSize(name));
     } else if (absl::IsDataLoss(header.status())) {
       listing.damage_reports.emplace_back(GetMessage(header.status()));
       // A read error may be transient, and this may be the last copy.
-      if (directory.ReadFile(name, 0, kMaxHeaderBytes).ok()) {
-        RETURN_IF_ERROR(directory.RemoveFile(name));
+      if (auto partial_header = ParseCheckpointName(name)) {
+        listing.partial_headers.push_back(*std::move(partial_header));
       }
     } else {
       return header.status();

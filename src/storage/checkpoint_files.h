@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -19,6 +20,8 @@ inline constexpr uint32_t kCheckpointFormatVersion = 2;  // Format 1 has no stre
 struct CheckpointListing {
   std::vector<wire::CheckpointHeader> headers;
   std::vector<uint64_t> byte_counts;  // One for each header.
+  // Of the files whose header cannot be read. They have only the partition and the version.
+  std::vector<wire::CheckpointHeader> partial_headers;
   std::vector<std::string> damage_reports;
 };
 
@@ -31,6 +34,10 @@ std::string GetCheckpointName(const wire::CheckpointHeader& header);
 
 // Reads the header of every checkpoint, and removes the files that were never completed.
 StatusOr<CheckpointListing> ScanCheckpoints(runtime::Directory& directory);
+
+// Returns the header and the offset of the first chunk.
+StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadCheckpointHeader(
+    runtime::Directory& directory, const std::string& name);
 
 // The first chunk is at offset 0. Fails with kDataLoss if the file is damaged or cut short, or if
 // it does not have the header `expected`.

@@ -180,6 +180,66 @@ TEST_F(CheckpointStoreTest, KeepsTheAncestorsOfNeededCheckpoints) {
   EXPECT_THAT(disk_.ListFiles().value(), ElementsAre(GetName(40)));
 }
 
+// (the version of the file whose reads fail, whether the error hides its header from a new
+// process).
+class CheckpointReadErrorTest : public CheckpointStoreTest,
+                                public testing::WithParamInterface<std::tuple<uint64_t, bool>> {
+ protected:
+  void ToggleReadError() {
+    const auto [version, hides_header] = GetParam();
+    disk_.FlipBit(GetName(version),
+                  hides_header ? 0 : disk_.GetFileSize(GetName(version)).value() - 1);
+  }
+
+  // Afterward only the checkpoints 30 and 40 are retained.
+  void StartReadError() {
+    ASSERT_TRUE(Write(MakeState(40), std::nullopt));
+    ToggleReadError();
+    if (std::get<bool>(GetParam())) Restart();
+    EXPECT_THAT(ReadChunks(30), IsEmpty());
+    store_->RemoveBefore(Version(40), {Version(30)});
+    RunScrub();
+    EXPECT_THAT(ListOfferedVersions(), ElementsAre(40));
+  }
+
+  void RunScrub() {
+    for (int count = 0; count < 10; ++count) {
+      environment_.AdvanceTime(1s);
+      store_->ScrubNextChunkIfDue();
+      environment_.RunAllJobs();
+    }
+  }
+};
+
+TEST_P(CheckpointReadErrorTest, ChainIsOfferedAgainAfterATransientError) {
+  StartReadError();
+  ASSERT_EQ(disk_.CopyImage().size(), 4);
+  ToggleReadError();
+  RunScrub();
+  EXPECT_THAT(ReadChunks(30), ElementsAre("10", "20", "30"));
+}
+
+TEST_P(CheckpointReadErrorTest, ChainIsRemovedOnceItIsNotNeeded) {
+  StartReadError();
+  store_->RemoveBefore(Version(40));
+  environment_.RunAllJobs();
+  EXPECT_THAT(disk_.ListFiles().value(), ElementsAre(GetName(40)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, CheckpointReadErrorTest,
+                         testing::Combine(testing::Values(10, 20, 30), testing::Bool()));
+
+TEST_F(CheckpointStoreTest, WithdrawnSnapshotKeepsItsAncestors) {
+  store_->WithdrawAfter(PartitionId(0), Version(20));
+  store_->RemoveBefore(Version(40), {Version(30)});
+  environment_.AdvanceTime(1min);
+  store_->ScrubNextChunkIfDue();
+  environment_.RunAllJobs();
+  EXPECT_THAT(ListOfferedVersions(), IsEmpty());
+  Restart();
+  EXPECT_THAT(ReadChunks(30), ElementsAre("10", "20", "30"));
+}
+
 TEST_F(CheckpointStoreTest, RemovesCheckpointsBetweenRetainedOnes) {
   ASSERT_TRUE(Write(MakeState(40), std::nullopt));
   store_->RemoveBefore(Version(40), {Version(20)});
