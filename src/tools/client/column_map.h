@@ -27,6 +27,7 @@ class ColumnMap {
   explicit ColumnMap(TableOptions options);
 
   const TableOptions& options() const { return options_; }
+  const LabelParser& labels() const { return labels_; }
   size_t field_count() const { return field_count_; }
   size_t slot_count() const { return names_.size(); }
   const std::string& GetName(size_t slot) const { return names_[slot]; }

@@ -87,7 +87,7 @@ Status RemovePreamble(size_t line_count, const LineShape& header, const LineRead
     const bool may_be_row =
         (shape.has_number && shape.cell_count >= row_cell_count) ||
         std::ranges::any_of(rows, [&](const LineShape& row) { return ResemblesRow(shape, row); });
-    if (may_be_row && !line.text.starts_with('#')) {
+    if (may_be_row) {
       return lines.AddLocation(
           MakeError(StatusCode::kInvalidArgument,
                     "the line may be a row, but the header is on line {}; put the header first",

@@ -150,7 +150,8 @@ class CsvReader final : public TableReader {
     columns_.StartRow(record.line_number, row);
     const bool is_terminated = std::string_view("\n\r\"").contains(lines_.last_byte());
     row.may_be_truncated = !is_terminated && parser_.records().empty() && start_.lines.empty() &&
-                           uses_.back().slot != columns_.field_count();
+                           (uses_.back().slot != columns_.field_count() ||
+                            columns_.labels().IsPrefixOfOppositeLabel(cells[uses_.size() - 1]));
     for (size_t index = 0; index < uses_.size(); ++index) {
       const ColumnUse& use = uses_[index];
       if (use.id_index) row.ids[*use.id_index] = cells[index];

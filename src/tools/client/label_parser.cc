@@ -49,6 +49,16 @@ StatusOr<bool> LabelParser::ParseLabel(std::string_view text, uint64_t line_numb
   return index == 0;
 }
 
+bool LabelParser::IsPrefixOfOppositeLabel(std::string_view text) const {
+  const std::string prefix = NormalizeText(text);
+  const auto has_prefix = [&](const Label& label) {
+    return NormalizeText(label.text).starts_with(prefix) ||
+           NormalizeText(label.last_spelling.value_or(label.key)).starts_with(prefix);
+  };
+  if (MakeLabelKey(text) != labels_.front().key) return has_prefix(labels_.front());
+  return std::any_of(labels_.begin() + 1, labels_.end(), has_prefix);
+}
+
 std::string LabelParser::FormatCounts() const {
   std::vector<std::string> counts;
   counts.reserve(labels_.size());

@@ -26,6 +26,9 @@ class LabelParser {
   // Fails for an absent label, and for one outside the set.
   StatusOr<bool> ParseLabel(std::string_view text, uint64_t line_number);
 
+  // Whether appending to `text` can turn a positive label into a negative one, or the reverse.
+  bool IsPrefixOfOppositeLabel(std::string_view text) const;
+
   // Such as: 12 "fraud" (positive), 340 "ok" (negative).
   std::string FormatCounts() const;
 

@@ -125,7 +125,7 @@ TEST_F(TableReaderTest, RejectsRenamedKeys) {
 TEST_F(TableReaderTest, FindsTheSameHeaderWithAndWithoutFields) {
   const model::FeatureSettings features = options.features;
   for (const std::string preamble : {"Customer,All\n", "Fraud,All,\n", "Amount;EUR\nYear,2024\n\n",
-                                     "Customer,All\nYear,2024\n", "# 1,2,3\n"}) {
+                                     "Customer,All\nYear,2024\n", "# May 1, 2024\n"}) {
     const std::string content = preamble + "customer,amount,fraud\ncustomer,2,1\n";
     options.features = features;
     EXPECT_EQ(ReadTable(content).value(), R"({"customer":"customer","amount":2}1)") << content;
@@ -142,6 +142,28 @@ TEST_F(TableReaderTest, RejectsRowsOfAnotherHeader) {
   options.label_column.clear();
   ExpectError("id,customer,terminal\n1,c,t\nTerminal,id,Customer\nt,2,c\n",
               "line 3: the row repeats the header");
+}
+
+TEST_F(TableReaderTest, RejectsRowsAboveTheHeaderThatStartWithANumberSign) {
+  for (const std::string row : {"#1001,-5,0\n", "#N/A,-5,0\n", "# 1,2,3\n"}) {
+    ExpectError(row + "customer,amount,fraud\nz,2,1\n", "line 1: the line may be a row");
+  }
+}
+
+TEST_F(TableReaderTest, LastLabelMayBeTruncatedIfItIsAPrefixOfTheOppositeLabel) {
+  options.positive_value = "chargeback";
+  options.negative_values = {"", "Chargeback_Reversed", "ok", "okay"};
+  for (const auto& [label, may_be_truncated] : {std::pair("", true),
+                                                {"CHARGEBACK", true},
+                                                {"chargeback\n", false},
+                                                {"\n", false},
+                                                {"chargeback_reversed", false},
+                                                {"ok", false}}) {
+    const TemporaryFile file(std::string("amount,fraud\n1,") + label);
+    TableRow row;
+    ASSERT_TRUE(TableReader::Open(file.path(), options).value()->ReadRow(row).value());
+    EXPECT_EQ(row.may_be_truncated, may_be_truncated) << label;
+  }
 }
 
 TEST_F(TableReaderTest, AppliesPositiveValueAndDecimalComma) {
