@@ -11,6 +11,7 @@
 #include "api/http/json_text.h"
 #include "base/text_lines.h"
 #include "model/arithmetic.h"
+#include "tools/client/csv_records.h"
 #include "tools/client/line_reader.h"
 #include "tools/import/matrix_market.h"
 #include "tools/import/table_header.h"
@@ -43,6 +44,25 @@ void SplitCells(std::string_view line, std::vector<std::string_view>& cells) {
   }
 }
 
+// Splits only at `delimiter`, and not within quotes. If that is a space, it splits at runs of
+// blanks.
+StatusOr<std::vector<std::string>> SplitRecord(std::string line, char delimiter) {
+  if (delimiter == ' ') std::ranges::replace(line, '\t', ' ');
+  CsvRecordParser parser(delimiter);
+  if (!parser.ParseLine(line, 1) || parser.records().empty()) {
+    return MakeError(kInvalid,
+                     "a quoted cell does not end at a delimiter or at the end of its line");
+  }
+  std::vector<std::string> cells = std::move(parser.records().front().cells);
+  if (delimiter == ' ') std::erase(cells, "");
+  return cells;
+}
+
+char FindDelimiter(std::string_view header) {
+  const size_t index = header.find_first_of(",;\t");
+  return index < header.find_last_not_of(",; \t\r") ? header[index] : ' ';
+}
+
 template <typename Number>
 std::optional<Number> ParseCell(std::string_view cell) {
   if (cell.starts_with('+') && !cell.starts_with("+-")) cell.remove_prefix(1);
@@ -58,6 +78,47 @@ std::optional<uint64_t> ParseId(std::string_view cell) {
   if (number >= 0 && number < 0x1p53 && number == std::floor(number)) return number;
   return std::nullopt;
 }
+
+// Scientific notation that ends before the units digit is exact from R, and rounded from "%g". An
+// id of the same length with all of its digits shows that the writer does not round.
+class IdPrecisionChecker {
+ public:
+  void AddId(uint64_t id, std::string_view cell) {
+    if (HasUnitsDigit(cell)) {
+      max_complete_id_ = std::max(max_complete_id_, id);
+    } else if (id != max_abbreviated_id_) {
+      second_abbreviated_id_ = std::max(second_abbreviated_id_, std::min(id, max_abbreviated_id_));
+      max_abbreviated_id_ = std::max(max_abbreviated_id_, id);
+    }
+  }
+
+  // The largest id alone is no evidence, because it may be the first of its length, as 1e+05 is.
+  Status CheckIds() const {
+    if (fmt::format_int(second_abbreviated_id_).size() <=
+        fmt::format_int(max_complete_id_).size()) {
+      return OkStatus();
+    }
+    return MakeError(
+        kInvalid,
+        "ids such as {} and {} may be rounded, because their scientific notation omits "
+        "the last digits; write the ids as integers",
+        second_abbreviated_id_, max_abbreviated_id_);
+  }
+
+ private:
+  static bool HasUnitsDigit(std::string_view cell) {
+    const auto* marker =
+        std::ranges::find_if(cell, [](char byte) { return byte == 'e' || byte == 'E'; });
+    if (marker == cell.end()) return true;
+    const auto* point = std::find(cell.begin(), marker, '.');
+    const auto fraction_digit_count = point == marker ? 0 : marker - point - 1;
+    return ParseCell<int>({marker + 1, cell.end()}).value_or(0) <= fraction_digit_count;
+  }
+
+  uint64_t max_complete_id_ = 0;
+  uint64_t max_abbreviated_id_ = 0;
+  uint64_t second_abbreviated_id_ = 0;  // The second largest.
+};
 
 std::optional<float> ParseValue(std::string_view cell) {
   const std::optional<float> single = ParseCell<float>(cell);
@@ -109,7 +170,7 @@ class TableParser {
                                [](auto cell) { return ParseCell<double>(cell).has_value(); })) {
         ASSIGN_OR_RETURN(header_, ParseTableHeader(line, columns_));
         has_header_line_ = true;
-        return OkStatus();
+        return HasIgnoredColumns() ? SelectDelimiter(line) : OkStatus();
       }
     }
     // Otherwise the digits after a decimal comma could fill an ignored, empty last column.
@@ -118,6 +179,8 @@ class TableParser {
                        "the row has semicolons and commas; use a point as the decimal mark");
     }
     if (row_count_ == 0) RETURN_IF_ERROR(ApplyComments());
+    if (row_count_ < 2) RETURN_IF_ERROR(CheckIndexHeader());
+    if (HasIgnoredColumns()) RETURN_IF_ERROR(SplitAtDelimiter(line));
     return ParseRow();
   }
 
@@ -126,6 +189,7 @@ class TableParser {
       return MakeError(kInvalid, "the file is truncated: it has {} of its {} entries", row_count_,
                        entry_count_);
     }
+    RETURN_IF_ERROR(id_precision_checker_.CheckIds());
     return row_count_ > 0 || is_matrix_ ? OkStatus() : MakeError(kInvalid, "the file has no rows");
   }
 
@@ -147,6 +211,47 @@ class TableParser {
   }
 
   bool HasNamedIdColumns() const { return header_.is_named[0] && header_.is_named[1]; }
+
+  bool HasIgnoredColumns() const { return header_.cell_count > columns_.size(); }
+
+  Status SelectDelimiter(std::string_view header_line) {
+    delimiter_ = FindDelimiter(header_line);
+    ASSIGN_OR_RETURN(record_, SplitRecord(std::string(header_line), delimiter_));
+    max_cell_count_ = record_.size();
+    return OkStatus();
+  }
+
+  // An ignored cell may be empty or have any text, so SplitCells would shift the cells after it.
+  Status SplitAtDelimiter(std::string_view line) {
+    ASSIGN_OR_RETURN(record_, SplitRecord(std::string(line), delimiter_));
+    cells_.assign(record_.begin(), record_.end());
+    if (cells_.size() > max_cell_count_) {
+      return MakeError(kInvalid,
+                       "the row has {} values, but the header has {}; quote a cell that contains "
+                       "the delimiter, and use a point as the decimal mark",
+                       cells_.size(), max_cell_count_);
+    }
+    while (cells_.size() > header_.cell_count && cells_.back().empty()) cells_.pop_back();
+    return OkStatus();
+  }
+
+  // Gets the first two rows. pandas writes the header 0,1,2 for unnamed columns, and never writes a
+  // float as an integer.
+  Status CheckIndexHeader() {
+    if (is_matrix_ || has_header_line_ || comment_header_ || cells_.size() != columns_.size()) {
+      return OkStatus();
+    }
+    constexpr auto kIndices = std::to_array<std::string_view>({"0", "1", "2"});
+    if (row_count_ == 0) {
+      starts_with_indices_ = std::ranges::equal(cells_, std::span(kIndices).first(cells_.size()));
+    } else if (starts_with_indices_ && !ParseCell<int64_t>(cells_.back())) {
+      return MakeError(kInvalid,
+                       "the previous row may be a header of column indices; replace it with the "
+                       "header {}, or put that header above it if it is a row",
+                       fmt::join(columns_, ","));
+    }
+    return OkStatus();
+  }
 
   // Precedes the first row. A header that names both id columns makes the comments irrelevant.
   Status ApplyComments() {
@@ -199,6 +304,7 @@ class TableParser {
                          api::QuoteExcerpt(cell));
       }
       row.ids[column] = *id;
+      id_precision_checker_.AddId(*id, cell);
     }
     const std::string_view cell = is_pattern ? "1" : cells_[header_.cell_indices[id_count]];
     const std::optional<float> value = ParseValue(cell);
@@ -229,6 +335,12 @@ class TableParser {
   std::vector<std::string_view> cells_;
   TableHeader header_{.cell_count = columns_.size()};
   bool has_header_line_ = false;
+  // These three are used only with ignored columns.
+  char delimiter_ = ' ';
+  size_t max_cell_count_ = 0;        // Includes the header's trailing empty cells.
+  std::vector<std::string> record_;  // Owns the text of cells_.
+  bool starts_with_indices_ = false;
+  IdPrecisionChecker id_precision_checker_;
   std::optional<TableHeader> comment_header_;
   CommentOrderChecker comment_order_checker_;
   Status comment_status_;

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -120,6 +121,38 @@ std::vector<std::string> ListSuggestiveWords(std::string_view line) {
       {{"presyn", "source"}, {"fromnode", "source"}, {"postsyn", "target"}, {"tonode", "target"}}));
 }
 
+// The text before and after `column`, and each of its synonyms, in `word`.
+std::vector<std::pair<std::string, std::string>> ListAffixes(const std::string& word,
+                                                             std::string_view column) {
+  std::vector<std::pair<std::string, std::string>> affixes;
+  const auto add_affixes = [&](std::string_view name) {
+    const size_t index = word.rfind(name);
+    if (index == std::string::npos) return;
+    affixes.emplace_back(word.substr(0, index), word.substr(index + name.size()));
+  };
+  add_affixes(column);
+  for (const auto& [name, named_column] : kSynonyms) {
+    if (named_column == column) add_affixes(name);
+  }
+  return affixes;
+}
+
+// Whether `line` has two words, such as "iddst" and then "idsrc", that are equal except that the
+// first names `later_column` where the second names `earlier_column`.
+bool HasReversedPair(std::string_view line, std::string_view earlier_column,
+                     std::string_view later_column) {
+  std::string text = absl::AsciiStrToLower(std::string(line));
+  std::ranges::replace_if(text, std::not_fn(absl::ascii_isalpha), ' ');
+  std::set<std::pair<std::string, std::string>> seen_affixes;
+  for (const std::string& word : SplitHeaderCells(text)) {
+    for (const auto& affixes : ListAffixes(word, earlier_column)) {
+      if (seen_affixes.contains(affixes)) return true;
+    }
+    for (const auto& affixes : ListAffixes(word, later_column)) seen_affixes.insert(affixes);
+  }
+  return false;
+}
+
 // Fails if a cell such as "id_target" is read as the other id column.
 Status CheckLaterWords(const TableHeader& header, std::string_view line,
                        std::span<const std::string_view> columns) {
@@ -129,6 +162,7 @@ Status CheckLaterWords(const TableHeader& header, std::string_view line,
     const std::string& cell = cells[header.cell_indices[index]];
     const auto has_word = [&](std::string_view column) {
       return std::ranges::any_of(ListSuggestiveWords(cell), [&](const std::string& word) {
+        if (column == "id") return word.starts_with(column);  // Unlike "hidden".
         return word.contains(column) && !word.contains("resource");
       });
     };
@@ -136,12 +170,17 @@ Status CheckLaterWords(const TableHeader& header, std::string_view line,
       return MakePositionError(cell, columns[1 - index], columns[index], columns);
     }
   }
+  const std::string& first_cell = cells[header.cell_indices[0]];
+  if (HasReversedPair(first_cell + ' ' + cells[header.cell_indices[1]], columns[0], columns[1])) {
+    return MakePositionError(first_cell, columns[1], columns[0], columns);
+  }
   return OkStatus();
 }
 
 // Whether a word for `later_column` precedes a word for `earlier_column` anywhere in `line`.
 bool HasReversedWords(std::string_view line, std::string_view earlier_column,
                       std::string_view later_column) {
+  if (HasReversedPair(line, earlier_column, later_column)) return true;
   const std::vector<std::string> words = ListSuggestiveWords(line);
   const auto later_word = std::ranges::find_if(
       words, [&](const std::string& word) { return word.starts_with(later_column); });

@@ -220,6 +220,58 @@ TEST_F(ImporterTest, NumbersInProseAndPartsOfWordsSuggestNoOrder) {
   }
 }
 
+TEST_F(ImporterTest, JoinedNamesWithTheTargetFirstAreRefused) {
+  for (const std::string preamble :
+       {"# idtarget,idsource,weight", "# IDTarget\tIDSource\tWeight", "iddst,idsrc,weight",
+        "IDPost,IDPre,weight", "IDTo,IDFrom,weight", "nodetoid,nodefromid,weight"}) {
+    EXPECT_THAT(ImportFiles({preamble + "\n9,1,0.5\n"}), HasSubstr("may mean target")) << preamble;
+    EXPECT_EQ(ImportFiles({preamble + "\n9,1,0.5\n"}, {.is_transposed = true}), "") << preamble;
+  }
+  EXPECT_EQ(ImportFiles({"1,9,0.5\n"}, {.has_layer_files = true,
+                                        .bias_file = input.WriteFile(
+                                            "biases", "hidden_level,unit,bias\n1,9,1\n")}),
+            "");
+}
+
+TEST_F(ImporterTest, IgnoredColumnsDoNotShiftCells) {
+  for (const char* text : {"source,target,layer,weight,note\n0,1,dense 1,0.5,\n",
+                           "source,target,layer,weight,note\r\n0,1,\"a,1\",0.5,\r\n",
+                           "source\ttarget\tnote\tweight\tlayer\n0\t1\t\t0.5\t1 dense\n",
+                           "source; target; weight; note;\n0; 1; 0.5; a;\n",
+                           "source target layer weight\n 0  1\t\"dense 1\" 0.5 \n"}) {
+    ASSERT_EQ(ImportFiles({text}), "") << text;
+    EXPECT_EQ(model::ListEdges(*network), (model::EdgeList{{0, 1, 0.5}})) << text;
+  }
+  for (const char* text :
+       {"source\ttarget\tweight\tnote\n0\t1\t0,5\t\n", "source,target,weight,note\n0,1,0,5,\n",
+        "source,target,weight,note\n0,1,\"0,5\",\n", "source,target,weight,note\n0,1,0.5,\"a\n",
+        "source target weight note\n0 1 0,5 \n"}) {
+    EXPECT_THAT(ImportFiles({text}), HasSubstr("line 2: ")) << text;
+  }
+}
+
+TEST_F(ImporterTest, ColumnIndicesAboveFloatsAreRefused) {
+  for (const char* text : {"0,1,2\n1.0,9.0,0.5\n", "0\t1\t2\n1\t9\t1.0\n"}) {
+    EXPECT_THAT(ImportFiles({text}), HasSubstr("header of column indices")) << text;
+  }
+  for (const char* text : {"0,1,2\n1,9,3\n", "source,target,weight\n0,1,2\n1,9,0.5\n",
+                           "# source target weight\n0 1 2\n1 9 0.5\n", "0,1,2.0\n1,9,0.5\n"}) {
+    EXPECT_EQ(ImportFiles({text}), "") << text;
+  }
+}
+
+TEST_F(ImporterTest, RoundedIdsAreRefused) {
+  for (const char* text :
+       {"999999 1.20001e+06 1\n2 1.2e+06 1\n", "1,1.23457E+11,1\n2,1.23458E+11,1\n"}) {
+    EXPECT_THAT(ImportFiles({text}), HasSubstr("may be rounded")) << text;
+  }
+  // R and Java omit only zeros.
+  for (const char* text : {"1,1e+05,1\n2,1e+05,1\n", "1,1e+05,1\n2,2e+05,1\n3,100001,1\n",
+                           "1.0,1.234567E7,1\n2.0,1.234568E7,1\n3.0,1.2345671E7,1\n"}) {
+    EXPECT_EQ(ImportFiles({text}), "") << text;
+  }
+}
+
 TEST_F(ImporterTest, FindsTheDepthOrCycleOfAShuffledChain) {
   const auto make_chain = [](int length, bool is_closed) {
     std::vector<std::string> lines;

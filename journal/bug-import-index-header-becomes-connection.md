@@ -1,0 +1,12 @@
+# `import` read pandas' default header as a connection
+
+**Found by** a model testing the clients. The header `0,1,2` became a connection of weight 2, and input 1 a hidden neuron.
+
+**Cause.** Any first line with a number was a row.
+
+**Fix.** That line (`0,1` for two columns) is refused if the next row's value is not spelled as an integer, as pandas' floats never are.
+A frame of only integers gives the same bytes as a valid edge list, and is still read as one.
+
+**Test.** `ColumnIndicesAboveFloatsAreRefused`.
+
+**Cost.** A file that really starts with those two rows needs a header.
