@@ -43,6 +43,24 @@ def test_frames_and_numpy_values_encode_like_plain_dicts():
         encode_rows(frame.rename(columns={"c": "a"}))
 
 
+def test_masked_values_are_missing():
+    values = np.ma.array([1.5, 2.5], mask=[False, True])
+    row = {"a": values[0], "b": values[1], "c": np.ma.array(3, mask=True), "d": np.ma.array(4)}
+    assert encode_rows(row) == {"transactions": [{"a": 1.5, "b": None, "c": None, "d": 4}]}
+
+
+def test_generator_may_overwrite_its_row():
+    def generate_rows(row, buffer, key):
+        for value in 1, 2:
+            buffer[key] = value
+            yield row
+
+    row, values = {}, [0]
+    assert encode_rows(generate_rows(row, row, "a")) == encode_rows([{"a": 1}, {"a": 2}])
+    expected = encode_rows([SparseRow([5], [1]), SparseRow([5], [2])])
+    assert encode_rows(generate_rows(SparseRow([5], values), values, 0)) == expected
+
+
 def test_unsafe_options_are_refused_before_any_connection():
     with pytest.raises(ValueError, match="needs https"):
         Client("http://gateway.invalid", token="secret")

@@ -8,6 +8,7 @@ import pandas as pd
 import pytest
 from harness.workload import PAYMENT_MODEL, make_batch
 from neurocut import Client, NeurocutError, Producer
+from neurocut.rows import encode_rows
 
 
 @pytest.fixture
@@ -107,6 +108,31 @@ def test_integers_with_a_missing_value_are_refused_in_a_verbatim_field(verbatim_
     assert verbatim_client.score_rows(frame.tail(1)).logits == expected[1:]
     expected = verbatim_client.score_rows([{"code": "7.0"}, {}]).logits
     assert verbatim_client.score_rows(frame.astype("string")).logits == expected
+
+
+def test_advice_for_padded_texts_keeps_other_columns(verbatim_client):
+    with pytest.raises(NeurocutError, match=r'astype\("string"\)\.to_dict\("records"\)'):
+        verbatim_client.score_rows(pd.DataFrame({"code": [" a"]}))
+    frame = pd.DataFrame({"code": [True, False], "time": pd.to_datetime(["2024-04-01", None])})
+    rows = frame.astype("string").to_dict("records")
+    assert encode_rows(rows) == encode_rows(verbatim_client.iterate_rows(frame))
+
+
+def test_ambiguous_spellings_are_refused_without_canonical_categories(start_cluster, tmp_path):
+    model = tmp_path / "noncanonical.toml"
+    model.write_text(
+        '[features]\ncategorical = ["code"]\nnumeric = ["amount"]\ncanonical_categories = false\n'
+        "[network]\nneurons = 2000\n"
+    )
+    with Client(start_cluster(model=model, servers=1).list_urls()) as client:
+        for values in [True], [2.0, 0.5], [7, None], np.array([0.1], dtype="float32"):
+            with pytest.raises(NeurocutError, match='"code": without canonical_categories'):
+                client.score_rows(pd.DataFrame({"code": values}))
+        frame = pd.DataFrame({"code": [7, 0.5, "True", None], "amount": 2.0})
+        text_rows = csv.DictReader(frame.to_csv(index=False).splitlines())
+        Producer(client, "ledger").send_batch(frame, [1, 0, 1, 0])
+        assert client.train_batch("ledger", 0, text_rows, [1, 0, 1, 0]).is_duplicate
+        assert client.score_rows({"code": True}).scores
 
 
 def test_padded_texts_are_refused_in_a_verbatim_field(verbatim_client):

@@ -10,7 +10,7 @@ from typing import Any, Self
 from urllib.parse import quote
 
 from neurocut.errors import ClusterChangedWarning, NeurocutError
-from neurocut.rows import Rows, convert_value, encode_rows, iterate_rows
+from neurocut.rows import Row, Rows, convert_value, encode_rows, iterate_rows
 from neurocut.transport import Gateway, GatewayPool
 
 DEFAULT_URL = "http://127.0.0.1:8470"
@@ -130,7 +130,7 @@ class Client:
         """Scores any number of rows in order. A later batch may use a later version."""
         if batch_rows < 1:
             raise ValueError(f"batch_rows must be positive, but is {batch_rows}")
-        remaining_rows = iterate_rows(rows, self.has_similar_field, self.is_verbatim_field)
+        remaining_rows = self.iterate_rows(rows)
         while batch := list(itertools.islice(remaining_rows, batch_rows)):
             yield self.score_rows(batch)
 
@@ -216,6 +216,16 @@ class Client:
         """Returns whether the model lists `name` under `features.verbatim`."""
         return name in (self._get_cached_model()["features"] or {}).get("verbatim", ())
 
+    def iterate_rows(self, rows: Rows) -> Iterator[Row]:
+        """Returns a copy of each row. A frame's columns are converted for the model's fields."""
+        return iterate_rows(
+            rows, self.has_similar_field, self.is_verbatim_field, self._is_noncanonical_category
+        )
+
+    def _is_noncanonical_category(self, name: str) -> bool:
+        features = self._get_cached_model()["features"] or {}
+        return name in features.get("categorical", ()) and not self._is_canonical_category(name)
+
     def _is_canonical_category(self, name: str) -> bool:
         model = self._get_cached_model()
         return bool(model.get("canonical_categories")) and name in model["features"]["categorical"]
@@ -226,8 +236,7 @@ class Client:
         return self._cached_model
 
     def _encode_rows(self, rows: Rows) -> dict[str, object]:
-        row_iterator = iterate_rows(rows, self.has_similar_field, self.is_verbatim_field)
-        return encode_rows(row_iterator, self._is_canonical_category)
+        return encode_rows(self.iterate_rows(rows), self._is_canonical_category)
 
     def _send_request(
         self,

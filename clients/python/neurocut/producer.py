@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from neurocut.client import Acknowledgement, Client, encode_json
 from neurocut.errors import NeurocutError
-from neurocut.rows import Rows, convert_value, encode_rows, iterate_rows
+from neurocut.rows import Rows, convert_value, encode_rows
 
 # Resending the batch cannot resolve its outcome after these. Should an earlier attempt still be
 # applied, the cluster refuses other content for its sequence.
@@ -47,9 +47,7 @@ class Producer:
         While an earlier call's outcome is unknown, any other batch raises ValueError. The errors
         of `Client.train_batch` for an applied sequence mean that this object is out of date.
         """
-        row_list = list(
-            iterate_rows(rows, self._client.has_similar_field, self._client.is_verbatim_field)
-        )
+        row_list = list(self._client.iterate_rows(rows))
         label_list = [convert_value("labels", label) for label in labels]
         content = encode_json([encode_rows(row_list), label_list])
         previous_content = self._unconfirmed_content

@@ -1,5 +1,6 @@
 """Conversion of dicts and data frames to the rows of a request."""
 
+import json
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
@@ -73,9 +74,23 @@ def format_verbatim_column(name: str, values: list[Any]) -> list[str | None]:
                 "invalid_argument",
                 f'verbatim field "{name}": {text!r} loses its padding as an unquoted CSV '
                 "cell, and keeps it in JSON; convert the column with str.strip() for the first, "
-                'or pass to_dict("records") for the second',
+                'or pass astype("string").to_dict("records") for the second, after reset_index() '
+                "if the index has a field",
             )
     return texts
+
+
+def check_noncanonical_column(name: str, values: list[Any]) -> None:
+    """A stored model may have learned either spelling of a value: that of to_csv or of JSON."""
+    for value in values:
+        converted = convert_value(name, value)
+        if isinstance(converted, int | float) and json.dumps(converted) != str(value):
+            raise NeurocutError(
+                "invalid_argument",
+                f'field "{name}": without canonical_categories, the category is {value!s} in the '
+                f"file of to_csv, and {json.dumps(converted)} in JSON; convert the column to "
+                "strings with the spelling that the model was trained with",
+            )
 
 
 def is_integral_float(value: Any) -> bool:
@@ -84,7 +99,10 @@ def is_integral_float(value: Any) -> bool:
 
 
 def convert_frame(
-    frame: DataFrame, has_field: Callable[[str], bool], is_verbatim: Callable[[str], bool]
+    frame: DataFrame,
+    has_field: Callable[[str], bool],
+    is_verbatim: Callable[[str], bool],
+    is_noncanonical: Callable[[str], bool],
 ) -> list[Row]:
     columns = {name: list_column_values(column) for name, column in frame.items()}
     if len(columns) != len(frame.columns):
@@ -98,20 +116,35 @@ def convert_frame(
         columns[name] = list_column_values(frame.index.get_level_values(name))
     for name in filter(is_verbatim, columns):
         columns[name] = format_verbatim_column(name, columns[name])
+    for name in filter(is_noncanonical, columns):
+        check_noncanonical_column(name, columns[name])
     return [dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)]
+
+
+def copy_row(row: Row) -> Row:
+    """An iterator may overwrite a row to produce the next one."""
+    if isinstance(row, SparseRow):
+        return SparseRow(list(row.indices), list(row.values))
+    return dict(row) if isinstance(row, Mapping) else row
 
 
 def iterate_rows(
     rows: Rows,
     has_field: Callable[[str], bool] = lambda _name: False,
     is_verbatim: Callable[[str], bool] = lambda _name: False,
+    is_noncanonical: Callable[[str], bool] = lambda _name: False,
 ) -> Iterator[Row]:
     """A level of a frame's index counts as a column if `has_field` holds for its name."""
     if isinstance(rows, Mapping | SparseRow):
         return iter([rows])
     if isinstance(rows, DataFrame):
-        return iter(convert_frame(rows, has_field, is_verbatim))
-    return iter(rows)
+        return iter(convert_frame(rows, has_field, is_verbatim, is_noncanonical))
+    return map(copy_row, rows)
+
+
+def is_masked_scalar(value: Any) -> bool:
+    is_masked_type = type(value).__name__ in ("MaskedConstant", "MaskedArray")
+    return is_masked_type and bool(value.size == 1 and value.mask)
 
 
 def convert_value(name: str, value: object) -> str | int | float | None:
@@ -127,7 +160,7 @@ def convert_value(name: str, value: object) -> str | int | float | None:
     if isinstance(value, Decimal):
         return None if value.is_nan() else str(value)
     value_type = type(value)
-    if value_type.__name__ in ("NAType", "NaTType"):
+    if value_type.__name__ in ("NAType", "NaTType") or is_masked_scalar(value):
         return None
     numpy_kind = getattr(getattr(value, "dtype", None), "kind", None)
     if isinstance(value, date) or (numpy_kind == "M" and value_type.__name__ == "datetime64"):

@@ -25,6 +25,10 @@ MAX_IDLE_SECONDS = 60.0
 STALE_SCORE_AGE_MS = 2000
 CLUSTER_ID_HEADER = "Neurocut-Cluster-Id"
 COMMIT_HEADER = "Neurocut-Commit"
+# By the status code of a response whose body is not a gateway's, such as a proxy's error page.
+PROXY_ERROR_CODES = {408: "request_timeout", 413: "limit_exceeded"} | dict.fromkeys(
+    (429, 502, 503, 504), "unavailable"
+)
 
 
 def read_clock() -> float:
@@ -59,6 +63,15 @@ def is_reusable(connection: http.client.HTTPConnection) -> bool:
     with selectors.DefaultSelector() as selector:
         selector.register(connection.sock, selectors.EVENT_READ)
         return not selector.select(timeout=0)
+
+
+def read_body(response: http.client.HTTPResponse) -> bytes:
+    """http.client takes EOF within the header for a response that ends at EOF and has no body."""
+    ends_at_eof = response.length is None and not response.chunked
+    content = response.read()
+    if ends_at_eof and not content:
+        raise http.client.RemoteDisconnected("the connection closed before the response's body")
+    return content
 
 
 class Gateway:
@@ -111,7 +124,7 @@ class Gateway:
             send_time = read_clock()
             connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()
-            content = response.read()
+            content = read_body(response)
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             if is_signal_timeout(error, deadline):
@@ -157,8 +170,7 @@ class Gateway:
             details = error if isinstance(error, dict) else {**document, "message": error}
             code, message = details["code"], details["message"]
         except (ValueError, LookupError, TypeError):
-            # A proxy's error page, for example.
-            code = "unavailable" if status_code in (429, 502, 503, 504) else "internal"
+            code = PROXY_ERROR_CODES.get(status_code, "internal")
             message = f"{self._url} sent status {status_code} with a body that is not a gateway's"
             raise NeurocutError(code, message, may_be_applied=True) from None
         reason = details.get("reason")
