@@ -69,16 +69,27 @@ void AppendProducerReply(const runtime::ProducerReply& reply, std::string& outpu
         {{"version", reply.version.value()}, {"row_tags", FormatHexIntegers(reply.row_tags)}},
         output);
   }
-  Json ranges = Json::array();
+  // A JSON value for each of 4,096 ranges would block the HTTP thread for milliseconds.
+  const auto append_integer = [&output](std::string_view prefix, uint64_t value) {
+    const fmt::format_int digits(value);
+    output.append(prefix).append(digits.data(), digits.size());
+  };
+  append_integer(R"({"version":)", reply.version.value());
+  output += R"(,"ranges":[)";
   for (const wire::SequenceRange& range : reply.ranges) {
-    ranges.push_back({{"first", range.first()}, {"last", range.last()}});
+    if (output.back() == '}') output += ',';
+    append_integer(R"({"first":)", range.first());
+    append_integer(R"(,"last":)", range.last());
+    output += '}';
   }
-  Json json = {{"version", reply.version.value()},
-               {"ranges", std::move(ranges)},
-               {"rolled_back",
-                absl::AsciiStrToLower(wire::ProducerState::RolledBack_Name(reply.rolled_back))}};
-  if (!reply.metadata.empty()) json["metadata"] = absl::BytesToHexString(reply.metadata);
-  AppendJson(json, output);
+  output += R"(],"rolled_back":)";
+  AppendJsonString(absl::AsciiStrToLower(wire::ProducerState::RolledBack_Name(reply.rolled_back)),
+                   output);
+  if (!reply.metadata.empty()) {
+    output += R"(,"metadata":)";
+    AppendJsonString(absl::BytesToHexString(reply.metadata), output);
+  }
+  output += "}\n";
 }
 
 void AppendModelReply(const model::ModelSettings& settings, std::string_view model_text,
