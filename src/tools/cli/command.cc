@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "roles/run_node.h"
+#include "tools/cli/notes.h"
 
 namespace neurocut::tools {
 
@@ -13,7 +14,7 @@ void SetCommandAction(CLI::App& command, std::function<Status()> action) {
       (parent.get_parent() == nullptr ? "" : parent.get_name() + " ") + command.get_name();
   command.callback([name = std::move(name), action = std::move(action)] {
     if (const Status status = action(); !status.ok()) {
-      fmt::print(stderr, "neurocut {}: {}\n", name, GetMessage(status));
+      PrintNote(fmt::format("neurocut {}: {}", name, GetMessage(status)));
       throw CLI::RuntimeError(roles::GetExitStatus(status));
     }
   });

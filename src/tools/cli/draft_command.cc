@@ -4,6 +4,7 @@
 
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
+#include "tools/cli/notes.h"
 #include "tools/inspect/model_draft.h"
 
 namespace neurocut::tools {
@@ -16,9 +17,9 @@ struct DraftOptions {
 
 Status RunDraft(const DraftOptions& options) {
   ASSIGN_OR_RETURN(const TableProfile profile, ProfileTable(options.path, options.table));
-  for (const std::string& note : profile.notes) fmt::print(stderr, "{}\n", note);
+  for (const std::string& note : profile.notes) PrintNote(note);
   ASSIGN_OR_RETURN(const ModelDraft draft, DraftModel(profile));
-  for (const std::string& warning : draft.warnings) fmt::print(stderr, "Warning: {}\n", warning);
+  for (const std::string& warning : draft.warnings) PrintNote("Warning: " + warning);
   return WriteOutput(draft.toml_text);
 }
 

@@ -5,6 +5,7 @@
 
 #include "cluster/files.h"
 #include "tools/cli/command.h"
+#include "tools/cli/notes.h"
 #include "tools/import/importer.h"
 #include "tools/import/layer_file_order.h"
 
@@ -16,8 +17,6 @@ struct ImportArguments {
   std::string output_directory;
   bool has_global_ids = false;
 };
-
-void PrintNote(const std::string& note) { fmt::print(stderr, "{}\n", note); }
 
 Status RunImport(ImportArguments arguments) {
   ImportOptions& options = arguments.options;

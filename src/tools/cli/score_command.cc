@@ -7,6 +7,7 @@
 #include "tools/archive/archived_scores.h"
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
+#include "tools/cli/notes.h"
 #include "tools/client/score_file.h"
 #include "tools/client/score_writer.h"
 
@@ -19,8 +20,6 @@ struct ScoreOptions {
   std::optional<std::string> archive_path;
   uint64_t version = 0;
 };
-
-void PrintNote(const std::string& note) { fmt::print(stderr, "{}\n", note); }
 
 Status FinishOutput(ScoreWriter& writer) {
   if (writer.escaped_cell_count() > 0) {

@@ -7,6 +7,7 @@
 #include "model/rows.h"
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
+#include "tools/cli/notes.h"
 #include "tools/client/train_file.h"
 
 namespace neurocut::tools {
@@ -19,7 +20,7 @@ class ProgressDisplay {
 
   void PrintNote(const std::string& note) {
     EraseBar();
-    fmt::print(stderr, "{}\n", note);
+    tools::PrintNote(note);
   }
 
   void Update(const TrainSummary& summary) {
@@ -37,7 +38,7 @@ class ProgressDisplay {
                           summary.applied_row_count / GetElapsedSeconds(),
                           summary.log_loss_sum / summary.applied_row_count);
     }
-    fmt::print(stderr, "\r{}\033[K", line);
+    std::fputs(fmt::format("\r{}\033[K", line).c_str(), stderr);
   }
 
   void EraseBar() {

@@ -1,0 +1,11 @@
+# `train` aborted if standard error was full
+
+**Found by** a model testing the clients. `train 2>/dev/full` ended with SIGABRT.
+
+**Cause.** `fmt::print` throws if a write fails.
+
+**Fix.** The notes of `train`, `score`, `draft` and `import`, and every command's final error, ignore a failed write. Other commands' notes still use `fmt::print`.
+
+**Test.** `test_file_commands_finish_if_standard_error_is_full`.
+
+**Cost.** None.
