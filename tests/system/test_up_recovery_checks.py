@@ -228,6 +228,13 @@ def test_acceptance_with_an_unknown_id_starts_no_gateway(start_cluster):
     assert read_gateway_logs(cluster) == logs != [], "a gateway was started"
 
 
+def test_acceptance_with_an_empty_id_is_refused(start_cluster):
+    cluster = start_cluster(servers=1)
+    cluster.stop()
+    options = {"data_dir": cluster.directory, "detach": True}
+    assert "id is empty" in get_error_output("up", "--accept-lost-commits", "", **options)
+
+
 def test_acceptance_takes_an_id_that_the_logs_have_lost(start_cluster):
     cluster = start_cluster(servers=1)
     first_id = get_cluster_id(cluster)

@@ -34,7 +34,8 @@ void AddLostCommitsOption(CLI::App& command, std::string& cluster_id) {
       .add_option("--accept-lost-commits", cluster_id,
                   "Give up the commits that the controllers lack, and draw a new cluster id. The "
                   "cluster does not start unless it has the given id")
-      ->type_name("CLUSTER_ID");
+      ->type_name("CLUSTER_ID")
+      ->check([](const std::string& id) { return id.empty() ? "the cluster id is empty" : ""; });
 }
 
 void AddBareMajorityFlag(CLI::App& command, bool& accept_bare_majority) {
