@@ -11,6 +11,10 @@ namespace {
 constexpr uint64_t kMaxQueuedBytes = 256 << 20;
 constexpr int kMaxRequestedRecords = 512;
 constexpr int kMaxRequestedSegments = 32;
+// No record is trimmed from memory while a write hangs, so the process halts beyond both limits. A
+// pause of the process exceeds only the first, and a catch-up only the second.
+constexpr std::chrono::seconds kWriteTimeout = 300s;
+constexpr size_t kMaxQueuedBlockCount = 4096;
 constexpr Duration kBlockCheckInterval = 5s;
 
 Status CheckArithmeticVersion(const wire::Record& record) {
@@ -214,6 +218,13 @@ void LogReplica::QueueBlock(storage::BlockType type, Version version, std::strin
 
 void LogReplica::Advance() {
   if (has_failed_write_) return FreeSpaceAndHaltIfDue();
+  if (is_writing_ && queued_blocks_.size() > kMaxQueuedBlockCount &&
+      environment_.GetTime() - write_start_time_ > kWriteTimeout) {
+    return environment_.Halt(
+        MakeError(StatusCode::kUnavailable,
+                  "cannot write the training log: the disk has not answered for {} s",
+                  kWriteTimeout.count()));
+  }
   CheckUnreadableBlocksIfDue();
   if (incomplete_snapshot_ &&
       Version(incomplete_snapshot_->version()) <= applied_batch_table_.version()) {
@@ -248,6 +259,7 @@ void LogReplica::CheckUnreadableBlocksIfDue() {
 
 void LogReplica::WriteQueuedBlocks() {
   is_writing_ = true;
+  write_start_time_ = environment_.GetTime();
   queued_byte_count_ = 0;
   auto blocks = std::make_shared<std::vector<storage::LogBlock>>(std::exchange(queued_blocks_, {}));
   runtime::RunJobWithResult(

@@ -140,6 +140,7 @@ class LogReplica {
   std::vector<runtime::SegmentKey> queued_keys_;  // One for each block; used for segments only.
   uint64_t queued_byte_count_ = 0;
   bool is_writing_ = false;
+  TimePoint write_start_time_;
 };
 
 }  // namespace neurocut::replication
