@@ -13,5 +13,6 @@ It was undone, because a failure around a replacement [stopped the cluster](bug-
 **Open: the stop itself.** Only new members can have a longer timeout, and a cold start needs about 35 fsyncs in a row. Starting it after 3 s instead of 13 s did not help:
 in three runs no batch was acknowledged for 29, 39 and 47 s, the last two on a heavily loaded machine. From the new generation to the first vote alone took 17 s.
 A timeout that is long from the start would slow every failover.
+Restarting a member on its own files with another timeout was rejected untried: the bootstrap protocol is safe only because no member is ever restarted.
 
 **Tests.** `test_members_shorten_their_election_timeout_after_slow_disks_recover` and `test_commits_go_on_when_every_fsync_becomes_slow` are expected failures.

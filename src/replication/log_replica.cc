@@ -462,8 +462,10 @@ void LogReplica::RunReadJob(const std::vector<runtime::SegmentKey>& keys,
   std::map<runtime::SegmentKey, storage::LogLocation> locations;
   for (const runtime::SegmentKey& key : keys) {
     const auto found = segments_.find(key);
-    if (found != segments_.end() && found->second.location) {
-      locations.emplace(key, *found->second.location);
+    if (found == segments_.end()) continue;
+    const SegmentEntry& entry = found->second;
+    if (const auto& location = entry.location ? entry.location : entry.unreadable_location) {
+      locations.emplace(key, *location);
     }
   }
   if (locations.empty()) return on_done();
@@ -484,6 +486,9 @@ void LogReplica::RunReadJob(const std::vector<runtime::SegmentKey>& keys,
         for (const auto& [key, error] : errors) {
           const auto found = segments_.find(key);
           if (found == segments_.end()) continue;
+          if (found->second.location && storage::IsBlockReadError(error)) {
+            found->second.unreadable_location = found->second.location;
+          }
           environment_.Log(runtime::Severity::kWarning,
                            fmt::format("cannot read a log segment: {}", GetMessage(error)));
           found->second.location.reset();

@@ -83,7 +83,8 @@ class LogReplica {
   struct SegmentEntry {
     wire::Segment header;  // Without rows.
     bool is_queued = false;
-    std::optional<storage::LogLocation> location;  // Present once it is durable.
+    std::optional<storage::LogLocation> location;             // Present once it is durable.
+    std::optional<storage::LogLocation> unreadable_location;  // Its read error may be transient.
     std::optional<NodeId> writer;
   };
   struct PendingHalt {

@@ -204,6 +204,22 @@ def test_cold_start_during_transient_read_errors_of_every_log(create_scenario):
     assert cluster.get_gateway().get_model_state() == expected_state
 
 
+def test_replay_outlasts_transient_read_errors_of_every_log(create_scenario):
+    options = {"partitions": 1, "replicas": 1, "checkpoint_interval_ms": 3_600_000}
+    cluster = create_scenario(model_text=PAYMENT_MODEL, **options).cluster
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(0))
+    names = cluster.list_names("controller")
+    paths = [path for name in names for path in cluster.get_data_directory(name).glob("log/log-*")]
+    path_options = [f"--trace-path={path}" for path in paths]
+    with inject_into_calls(cluster, names, "pread64:error=EIO", *path_options):
+        restart_node(cluster, "server-0")
+        for name in names:
+            wait_for_text(cluster, name, "cannot read a log segment")
+    check_training(cluster)
+    cluster.wait_until_healthy()
+
+
 def test_phase_is_blocked_while_only_the_coordinator_runs(create_scenario):
     cluster = start_cluster_of(create_scenario, FaultCluster, 3)
     gateway = cluster.get_gateway()
