@@ -4,12 +4,12 @@
 
 **Cause.** pandas writes the float16 value 0.1 as `0.1` to CSV, and as `0.0999755859` to JSON. Every hash of a row differed.
 
-**Fix.** A run stores one more anchor: the hash of the whole file with its numbers rounded to float16. A file that matches only this way is refused.
-It is not skipped, and rows are not compared that way, because 300.20 and 300.25 are one float16.
+**Fix.** Row keys and anchors hash a float16 value as its shortest spelling, and other numbers as they are. Such a copy is refused like an edited one, also if it has grown.
+It is not skipped, because 300.2 and 300.25 are two spellings of one float16, and may be different amounts.
 
-**Test.** `test_a_float16_table_is_learned_once_in_both_formats`.
+**Tests.** `test_a_float16_table_is_learned_once_in_both_formats`, `test_a_grown_float16_table_is_learned_once` and `test_every_float16_value_is_recognized_beside_a_float32_field`.
 
-**Cost.** One producer and two queries for each run, and another hash of each row.
+**Cost.** Another hash of each row. Rows that differ only as 300.2 and 300.25 do can count as repeats.
 
-**Still open.** A converted copy that has also grown is learned twice (`test_a_grown_float16_table_is_learned_once`). Its rows have other field values than the stored ones,
-like [any changed row](bug-changed-column-hides-repeated-ids.md).
+**Failed attempt.** The first version stored one anchor of the whole file with all numbers rounded to float16. A model testing it found that it refused renewals at 50.00 after 49.99
+(`test_new_amounts_that_round_to_the_same_float16_are_applied`), and missed a table with a float32 field whose two spellings rounded differently.

@@ -11,5 +11,8 @@ because a later run with a new `--producer-id` may have had new events.
 
 **Cost.** A rerun queries one key for each row of the last part. For 200,000 rows on a loaded machine, it took 1.5 to 1.7 s instead of 0.5 to 0.6 s.
 
-**Limit.** A complete part is not searched again once rows follow it, because the rules depend on the whole file (`KnownIssueGrownFileOmitsTheOverlapOfARunKilledAtItsEnd`).
+**A grown file.** A run with appended rows repeats the search for the part before them (`GrownFileReportsTheOverlapOfARunKilledAtItsEnd`). The rules depend on the whole file,
+so it confirms a match by reading the file again up to that part's end (`AppendedRowsDoNotLowerTheLimitsForAnEarlierPart`).
+
+**Limit.** A pipe cannot be read again. Still earlier parts are not searched (`KnownIssueGrownFileOmitsTheOverlapAfterTwoKilledRuns`): the cluster does not record a report, so one overlap would fail every later run.
 In every case the rows are [still learned twice](bug-concurrent-runs-share-rows.md).

@@ -9,3 +9,6 @@
 **Test.** `EqualFieldsWithAnotherUnnamedIndexAreRefused`.
 
 **Cost.** A copy with a renumbered index is refused instead of skipped.
+
+**A second case.** If the earlier file's index had a name, the later file was still skipped. It is now refused (`EqualFieldsAreRefusedIfTheIndexHasLostItsName`), as is a copy that lost its ids and gained an index.
+If the earlier file had no index at all, the later one is skipped: it has the same bytes as a conversion from JSON Lines.

@@ -58,7 +58,7 @@ def test_files_are_applied_once_beyond_100000_producers(start_cluster, tmp_path)
     assert "Applied 20 rows" in train_file(cluster, tmp_path / "new.csv", 20)
     gateway = cluster.get_gateway()
     metrics = gateway.send_request("/metrics").text.splitlines()
-    anchor_count = 21  # Of the two files.
+    anchor_count = 19  # Of the two files.
     assert f"neurocut_producers {PRODUCER_COUNT + 2 + anchor_count}" in metrics
 
     # After three checkpoints, the stored applied batch table has every batch.

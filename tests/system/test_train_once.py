@@ -526,11 +526,43 @@ def test_a_float16_table_is_learned_once_in_both_formats(trainer, order):
     assert "train line" not in trainer.get_refusal(second_path)
 
 
-@pytest.mark.xfail(strict=True, raises=RowsLearnedTwiceError, reason="the amounts differ")
 def test_a_grown_float16_table_is_learned_once(trainer):
     frame = make_float16_frame().drop(columns="id")
     frame[:1000].to_csv(trainer.path, index=False)
     trainer.train_file(trainer.path)
     frame.to_json(trainer.path.with_suffix(".jsonl"), orient="records", lines=True)
-    trainer.train_file(trainer.path.with_suffix(".jsonl"), check=False)
-    check_row_count(trainer.count_applied_rows(), len(ROWS))
+    assert "train lines 1001 to 1500 as" in trainer.get_refusal(trainer.path.with_suffix(".jsonl"))
+
+
+def test_every_float16_value_is_recognized_beside_a_float32_field(start_trainer):
+    import numpy as np
+    import pandas as pd
+
+    trainer = start_trainer(PAYMENT_MODEL.replace('"amount"', '"amount", "ratio"'))
+    amounts = np.arange(0x7C00, dtype="uint16").view("float16")
+    amounts[::3] *= -1
+    # The two spellings of this ratio round to different float16 values.
+    frame = pd.DataFrame(ROWS[0] | {"amount": amounts, "ratio": np.float32(0.21759033)})
+    frame["id"] = frame.index
+    frame.to_csv(trainer.path, index=False)
+    trainer.train_file(trainer.path)
+    path = trainer.path.with_suffix(".jsonl")
+    frame[::-1].to_json(path, orient="records", lines=True)
+    assert f"lines 1 to {len(frame)} repeat" in trainer.get_refusal(path)
+
+
+def test_new_amounts_that_round_to_the_same_float16_are_applied(trainer):
+    for amount in (49.99, 50.0):
+        trainer.train_rows([row | {"id": "", "amount": amount} for row in ROWS[:500]])
+    assert trainer.count_applied_rows() == 1000
+
+
+@pytest.mark.xfail(strict=True, raises=NewRowsRefusedError, reason="it equals an overlap")
+def test_a_recurring_sequence_of_sales_without_ids_is_applied(trainer):
+    rows = [row | {"id": ""} for row in ROWS]
+    recurring_rows = rows[:10]
+    trainer.train_rows(rows[100:150] + recurring_rows + rows[150:190])
+    result = trainer.train_rows(rows[200:230] + recurring_rows + rows[230:290], check=False)
+    if "repeat rows" in result.stderr:
+        raise NewRowsRefusedError
+    assert trainer.count_applied_rows() == 200

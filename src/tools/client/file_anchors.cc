@@ -189,10 +189,8 @@ uint64_t FindWindowBegin(std::span<const uint64_t> row_hashes, uint64_t row_inde
   return row_index;
 }
 
-FileAnchors::FileAnchors(std::span<const uint64_t> row_hashes, std::optional<uint64_t> float16_hash)
-    : row_hashes_(row_hashes),
-      float16_hash_(float16_hash),
-      window_hashes_(row_hashes.size(), kNoWindow) {
+FileAnchors::FileAnchors(std::span<const uint64_t> row_hashes)
+    : row_hashes_(row_hashes), window_hashes_(row_hashes.size(), kNoWindow) {
   absl::flat_hash_map<uint64_t, uint32_t> counts;  // Of the rows [begin, index].
   size_t begin = 0;
   for (size_t index = 0; index < row_hashes.size(); ++index) {
@@ -222,7 +220,6 @@ StatusOr<std::vector<Anchor>> FileAnchors::ListUnusedAnchors(BlockingClient& cli
       if (std::ranges::count(keys, key) == 0) keys.push_back(key);
     }
   }
-  if (float16_hash_) keys.push_back(*float16_hash_);
   const size_t unordered_count = keys.size();
   std::vector<AnchorMetadata> metadata(keys.size(), {.rows = rows, .producer_id = producer_id});
   absl::flat_hash_set<uint64_t> distinct_keys;
@@ -288,24 +285,7 @@ StatusOr<std::vector<Overlap>> FileAnchors::FindOverlaps(BlockingClient& client,
     PlaceBegin(windows.front().metadata, first_index, rows, overlap);
     PlaceEnd(windows.back().metadata, last_index, rows, overlap);
   }
-  RETURN_IF_ERROR(AddRoundedCopy(client, rows, overlaps));
   return overlaps;
-}
-
-Status FileAnchors::AddRoundedCopy(BlockingClient& client, RowInterval rows,
-                                   std::vector<Overlap>& overlaps) const {
-  if (!float16_hash_) return OkStatus();
-  // The second key matches an exact copy, whose row keys give better advice.
-  std::array keys = {*float16_hash_, std::reduce(row_hashes_.begin(), row_hashes_.end())};
-  ASSIGN_OR_RETURN(std::vector<AnchorMatch> matches, FetchAnchors(client, keys));
-  std::erase_if(matches, std::mem_fn(&AnchorMatch::is_undone));
-  if (matches.empty() || matches.back().key_index != 0) return OkStatus();
-  const AnchorMetadata& anchor = matches.back().metadata;
-  overlaps.push_back({.producer_id = anchor.producer_id,
-                      .part_rows = anchor.rows,
-                      .rows = rows,
-                      .has_rounded_numbers = true});
-  return OkStatus();
 }
 
 }  // namespace neurocut::tools

@@ -5,11 +5,10 @@
 // producer without rows whose id is a window's hash, and whose metadata names the part that has the
 // window. A part stores the window with the lowest hash of each of its prefixes, of each of its
 // suffixes and of each long interval. Two more anchors for the part, and two for the file up to its
-// end, are independent of the order of the rows. Another has RowSpool::float16_hash.
+// end, are independent of the order of the rows.
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -38,16 +37,13 @@ struct Overlap {
   RowInterval rows;
   bool is_undone = false;                   // By a rollback.
   std::vector<RowInterval> uncertain_rows;  // Next to `rows`, where the files do not go on alike.
-  // The files are equal only with numbers rounded to float16, so their row keys differ.
-  bool has_rounded_numbers = false;
 };
 
 // Not thread-safe.
 class FileAnchors {
  public:
   // `row_hashes` are those of a whole file, and must outlive this object.
-  explicit FileAnchors(std::span<const uint64_t> row_hashes,
-                       std::optional<uint64_t> float16_hash = std::nullopt);
+  explicit FileAnchors(std::span<const uint64_t> row_hashes);
 
   bool has_windows() const { return has_windows_; }
   std::span<const uint64_t> window_hashes() const { return window_hashes_; }
@@ -62,12 +58,7 @@ class FileAnchors {
                                               std::span<const FilePart> parts) const;
 
  private:
-  // Adds an overlap of `rows` if an earlier file equals this one only as float16.
-  Status AddRoundedCopy(BlockingClient& client, RowInterval rows,
-                        std::vector<Overlap>& overlaps) const;
-
   std::span<const uint64_t> row_hashes_;
-  std::optional<uint64_t> float16_hash_;
   std::vector<uint64_t> window_hashes_;  // By the index of the last row.
   bool has_windows_ = false;
 };

@@ -41,9 +41,11 @@ StatusOr<Match> ComparePart(RowSpool& spool, bool has_windows, FilePart& part) {
   const OtherColumnHashes& stored_columns = stored->other_columns;
   const bool has_other_values =
       own_columns.has_values != 0 && own_columns.values != stored_columns.values;
-  const bool has_other_index = own_columns.unnamed_values != 0 &&
-                               stored_columns.unnamed_values != 0 &&
-                               own_columns.unnamed_values != stored_columns.unnamed_values;
+  // The index may also be a column that had a name in the stored part.
+  const bool has_other_index =
+      own_columns.unnamed_values != 0 &&
+      own_columns.unnamed_values != stored_columns.unnamed_values &&
+      (stored_columns.unnamed_values != 0 || own_columns.values != stored_columns.values);
   if (!has_other_values && !has_other_index) return Match::kSameRows;
   if (rows.end == 1 && spool.row_count() > 1 && has_other_values &&
       stored_columns.has_values != 0) {

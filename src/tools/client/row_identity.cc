@@ -56,6 +56,27 @@ std::optional<double> RoundToFloat16(double value) {
   return std::ldexp(std::nearbyint(std::ldexp(value, -exponent)), exponent) + 0.0;
 }
 
+// Returns the nearest of the shortest decimal numbers that round to `value`, a positive float16.
+double FindShortestDecimal(double value) {
+  for (int exponent = 4; exponent >= -8; --exponent) {
+    const double scale = std::pow(10, std::abs(exponent));
+    const double scaled = exponent < 0 ? value * scale : value / scale;
+    // The rounding interval of a power of 2 is wider above it.
+    for (const double digits : {std::nearbyint(scaled), std::ceil(scaled)}) {
+      const double decimal = exponent < 0 ? digits / scale : digits * scale;
+      if (RoundToFloat16(decimal) == value) return decimal;
+    }
+  }
+  return value;
+}
+
+// Replaces a float16 value by its shortest spelling. `value` is a result of CoarsenNumber.
+double ShortenFloat16(double value) {
+  const double magnitude = RoundToFloat16(std::abs(value)).value_or(0);
+  if (magnitude == 0 || CoarsenNumber(magnitude) != std::abs(value)) return value;
+  return std::copysign(CoarsenNumber(FindShortestDecimal(magnitude)), value);
+}
+
 std::optional<int64_t> ParseIsoMilliseconds(std::string_view text) {
   constexpr size_t kDateSize = 10;
   if (text.size() < kDateSize || text[4] != '-') return std::nullopt;
@@ -86,7 +107,7 @@ std::optional<int64_t> ParseDurationMilliseconds(std::string_view text) {
 // The bytes that the two RowHashes hash.
 class RowBytes {
  public:
-  explicit RowBytes(bool rounds_to_float16) : rounds_to_float16_(rounds_to_float16) {}
+  explicit RowBytes(bool shortens_float16) : shortens_float16_(shortens_float16) {}
 
   void AppendText(std::string_view text) {
     for (std::string& bytes : bytes_) {
@@ -99,20 +120,17 @@ class RowBytes {
     const std::optional<double> number = api::ParseFiniteNumber(text);
     if (!number) return AppendText(text);
     for (std::string& bytes : bytes_) AppendVarint(bytes, 0);
-    if (const auto rounded = rounds_to_float16_ ? RoundToFloat16(*number) : std::nullopt) {
-      for (std::string& bytes : bytes_) AppendValue(bytes, *rounded);
-      return;
-    }
     const double as_float64 = CoarsenNumber(*number);
     const double restored = RestoreFloat32(*number);
-    AppendValue(bytes_[0], restored == *number ? as_float64 : CoarsenNumber(restored));
+    const double as_float32 = restored == *number ? as_float64 : CoarsenNumber(restored);
+    AppendValue(bytes_[0], shortens_float16_ ? ShortenFloat16(as_float32) : as_float32);
     AppendValue(bytes_[1], as_float64);
   }
 
   RowHashes ComputeHashes() const { return {HashBytes(bytes_[0]), HashBytes(bytes_[1])}; }
 
  private:
-  bool rounds_to_float16_;
+  bool shortens_float16_;
   std::array<std::string, 2> bytes_;
 };
 
@@ -135,9 +153,9 @@ std::string CanonicalizeOtherCell(std::string_view text, bool has_decimal_comma)
 }
 
 RowHashes HashRowWithLabel(const TableRow& row, bool label, const TableOptions& options,
-                           bool rounds_to_float16 = false) {
+                           bool shortens_float16) {
   const size_t categorical_count = options.features.categorical.size();
-  RowBytes bytes(rounds_to_float16);
+  RowBytes bytes(shortens_float16 && !options.has_array_values);
   std::string buffer;
   bytes.AppendText(label ? "1" : "0");
   for (size_t index = 0; index < row.values.size(); ++index) {
@@ -183,15 +201,15 @@ std::optional<int64_t> ParseUnixMilliseconds(std::string_view text) {
 }
 
 RowHashes HashRow(const TableRow& row, const TableOptions& options) {
-  return HashRowWithLabel(row, row.label, options);
+  return HashRowWithLabel(row, row.label, options, /*shortens_float16=*/false);
 }
 
 uint64_t HashFields(const TableRow& row, const TableOptions& options) {
-  return HashRowWithLabel(row, /*label=*/false, options).as_float32;
+  return HashRowWithLabel(row, /*label=*/false, options, /*shortens_float16=*/true).as_float32;
 }
 
 uint64_t HashRowAsFloat16(const TableRow& row, const TableOptions& options) {
-  return HashRowWithLabel(row, row.label, options, /*rounds_to_float16=*/true).as_float32;
+  return HashRowWithLabel(row, row.label, options, /*shortens_float16=*/true).as_float32;
 }
 
 uint64_t HashCellValue(uint64_t name_hash, std::string_view canonical_text) {

@@ -29,11 +29,11 @@ struct RowHashes {
 // `options` are those of the row's reader.
 RowHashes HashRow(const TableRow& row, const TableOptions& options);
 
-// Like RowHashes::as_float32, but the same for both labels.
+// Like HashRowAsFloat16, but the same for both labels.
 uint64_t HashFields(const TableRow& row, const TableOptions& options);
 
-// Like HashRow, with numbers rounded to float16. pandas writes the float16 value 0.1 as 0.1 to CSV,
-// and as 0.0999755859 to JSON. Different amounts can have the same hash.
+// Like RowHashes::as_float32, but the same for both spellings of a float16 value: pandas writes
+// 300.25 as 300.2 to CSV. Those may be different amounts, so a match must not skip a row.
 uint64_t HashRowAsFloat16(const TableRow& row, const TableOptions& options);
 
 // Of the columns that are neither fields nor the label, such as transaction ids.

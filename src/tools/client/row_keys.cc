@@ -69,6 +69,8 @@ StatusOr<std::vector<uint64_t>> FetchTags(BlockingClient& client, std::span<cons
 struct OwnParts {
   absl::flat_hash_set<uint32_t> producer_id_hashes;
   uint64_t excluded_tag = 0;
+  // If set, a partial key counts only if these rows have stored it, which hides later runs.
+  const RowSpool* applied_spool = nullptr;
 };
 
 struct TaggedRow {
@@ -114,17 +116,40 @@ std::vector<RowInterval> ListIntervals(std::span<const TaggedRow> rows) {
 // them.
 uint64_t SaltPartialKey(uint64_t key) { return HashBytes("top level", key); }
 
+// Calls `visit_key` with each key that a batch stores for row `index`, except its window's.
+void VisitRowKeys(const RowSpool& spool, uint64_t index, const auto& visit_key) {
+  const RowSpool::RowKeys& row_keys = spool.row_keys()[index];
+  visit_key(row_keys.columns);
+  visit_key(row_keys.fields);
+  const auto visit_partial_key = [&](uint64_t key) {
+    if (key != row_keys.columns && key != row_keys.fields) visit_key(SaltPartialKey(key));
+  };
+  if (spool.has_top_level_ids()) visit_partial_key(row_keys.top_level_columns);
+  if (spool.has_row_ids()) visit_partial_key(row_keys.id_columns);
+}
+
 // Like SelectStoredRows for a key of some columns. The stored row may have further ones.
 StatusOr<std::vector<TaggedRow>> SelectPartialMatches(BlockingClient& client,
                                                       const std::vector<RowInterval>& rows,
                                                       const OwnParts& own_parts,
                                                       const auto& get_key) {
-  ASSIGN_OR_RETURN(auto matches, SelectStoredRows(client, rows, own_parts, [&](uint64_t index) {
-                     return SaltPartialKey(get_key(index));
-                   }));
+  const auto select_rows = [&](std::span<const RowInterval> candidates,
+                               const auto& get_queried_key) -> StatusOr<std::vector<TaggedRow>> {
+    ASSIGN_OR_RETURN(auto stored_rows,
+                     SelectStoredRows(client, candidates, own_parts, get_queried_key));
+    if (own_parts.applied_spool == nullptr) return stored_rows;
+    std::erase_if(stored_rows, [&](const TaggedRow& row) {
+      bool is_own_key = false;
+      VisitRowKeys(*own_parts.applied_spool, row.index,
+                   [&](uint64_t key) { is_own_key |= key == get_queried_key(row.index); });
+      return !is_own_key;
+    });
+    return stored_rows;
+  };
+  const auto get_salted_key = [&](uint64_t index) { return SaltPartialKey(get_key(index)); };
+  ASSIGN_OR_RETURN(auto matches, select_rows(rows, get_salted_key));
   ASSIGN_OR_RETURN(const auto unsalted_matches,
-                   SelectStoredRows(client, SubtractIntervals(rows, ListIntervals(matches)),
-                                    own_parts, get_key));
+                   select_rows(SubtractIntervals(rows, ListIntervals(matches)), get_key));
   std::ranges::copy(unsalted_matches, std::back_inserter(matches));
   return matches;
 }
@@ -363,14 +388,7 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
     }
   }
   for (const uint64_t index : row_indices) {
-    const RowSpool::RowKeys& row_keys = spool_.row_keys()[index];
-    add_key(row_keys.columns);
-    add_key(row_keys.fields);
-    const auto add_partial_key = [&](uint64_t key) {
-      if (key != row_keys.columns && key != row_keys.fields) add_key(SaltPartialKey(key));
-    };
-    if (spool_.has_top_level_ids()) add_partial_key(row_keys.top_level_columns);
-    if (spool_.has_row_ids()) add_partial_key(row_keys.id_columns);
+    VisitRowKeys(spool_, index, add_key);
     add_key(anchors_.window_hashes()[index]);
   }
   // At most one key exceeds the limit: that of a window, whose rows adjacent windows cover too.
@@ -385,6 +403,7 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
                                             const RowSearch& search) const {
   rows = MergeIntervals(std::move(rows));
   OwnParts own_parts{.excluded_tag = search.excluded_tag};
+  if (search.newest_tag != 0) own_parts.applied_spool = &spool_;
   for (const uint64_t tag : search.own_tags)
     own_parts.producer_id_hashes.insert(tag >> kRowCountBits);
   const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();

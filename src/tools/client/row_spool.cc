@@ -7,7 +7,6 @@
 #include <cmath>
 #include <cstdlib>
 #include <cstring>
-#include <set>
 
 #include "api/http/json_text.h"
 #include "base/bytes.h"
@@ -106,30 +105,9 @@ TimestampHashes HashTimestamps(const TableRow& row, const model::FeatureSettings
   return hashes;
 }
 
-// Computes RowSpool::float16_hash.
-class Float16Hasher {
- public:
-  void AddRow(const TableRow& row, const TableOptions& options) {
-    if (options.features.numeric.empty()) return;
-    const uint64_t row_hash = HashRowAsFloat16(row, options);
-    hash_ = ExtendHash(hash_, row_hash);
-    if (distinct_hashes_.size() < kMinDistinctCount) distinct_hashes_.insert(row_hash);
-  }
-
-  std::optional<uint64_t> GetHash() const {
-    return distinct_hashes_.size() < kMinDistinctCount ? std::nullopt : std::optional(hash_);
-  }
-
- private:
-  static constexpr size_t kMinDistinctCount = 8;
-
-  uint64_t hash_ = 0;
-  std::set<uint64_t> distinct_hashes_;
-};
-
 }  // namespace
 
-StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
+StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader, uint64_t max_row_count) {
   RowSpool spool;
   spool.options_ = reader.options();
   spool.row_file_.reset(OpenTemporaryFile());
@@ -138,21 +116,21 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
   if (file == nullptr || spool.prefix_file_ == nullptr) return MakeFileError();
   Prefix prefix;
   OtherColumnHasher other_columns;
-  Float16Hasher float16_hasher;
   std::vector<uint64_t> other_value_hashes;
   std::vector<uint64_t> time_hashes;
   std::vector<uint64_t> id_hashes;
   std::vector<uint64_t> top_level_id_hashes;
   std::string bytes;
-  for (RequestRow row;;) {
+  for (RequestRow row; spool.row_count() < max_row_count;) {
     ASSIGN_OR_RETURN(const bool has_row, reader.ReadRow(row));
     if (!has_row) break;
     EncodeValues(reader.table_row(), bytes);
     const RowHeader header = {bytes.size(), row.line_number, row.label};
     const RowHashes hashes = HashRow(reader.table_row(), spool.options_);
     const auto other_hashes = other_columns.AddRow(reader.table_row(), spool.options_);
+    const uint64_t row_hash = HashRowAsFloat16(reader.table_row(), spool.options_);
     const uint64_t field_hash =
-        row.label ? HashFields(reader.table_row(), spool.options_) : hashes.as_float32;
+        row.label ? HashFields(reader.table_row(), spool.options_) : row_hash;
     spool.id_column_finder_.AddRow(other_columns.cells());
     const auto [time_hash, millisecond_hash] =
         HashTimestamps(reader.table_row(), spool.options_.features);
@@ -173,13 +151,11 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader) {
         std::fwrite(bytes.data(), 1, bytes.size(), file) != bytes.size()) {
       return MakeFileError();
     }
-    spool.row_hashes_.push_back(hashes.as_float32);
-    float16_hasher.AddRow(reader.table_row(), spool.options_);
+    spool.row_hashes_.push_back(row_hash);
     spool.positive_count_ += row.label ? 1 : 0;
     spool.max_json_size_ = std::max(spool.max_json_size_, row.json.size());
     spool.may_be_truncated_ = reader.table_row().may_be_truncated;
   }
-  spool.float16_hash_ = float16_hasher.GetHash();
   spool.id_column_finder_.FinishInput();
   spool.ranked_columns_ = spool.RankColumns(spool.row_count());
   for (size_t index = 0; index < spool.row_count(); ++index) {

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <cstdio>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -42,8 +41,8 @@ class RowSpool {
     uint64_t id_columns = 0;         // The fields and the columns of IdColumnFinder.
   };
 
-  // Reads `reader` to its end.
-  static StatusOr<RowSpool> Create(RequestRowReader& reader);
+  // Reads `reader` to its end, or its first `max_row_count` rows.
+  static StatusOr<RowSpool> Create(RequestRowReader& reader, uint64_t max_row_count = UINT64_MAX);
 
   const TableOptions& options() const { return options_; }
   uint64_t row_count() const { return row_hashes_.size(); }
@@ -52,11 +51,8 @@ class RowSpool {
   size_t max_json_size() const { return max_json_size_; }
   // That of the last TableRow.
   bool may_be_truncated() const { return may_be_truncated_; }
-  // RowHashes::as_float32 of each row.
+  // HashRowAsFloat16 of each row.
   std::span<const uint64_t> row_hashes() const { return row_hashes_; }
-  // Of HashRowAsFloat16 of all rows, in order. It is nullopt without a numeric field, and if so few
-  // of those hashes differ that an unrelated file could have the same.
-  std::optional<uint64_t> float16_hash() const { return float16_hash_; }
   std::span<const RowKeys> row_keys() const { return row_keys_; }
   // Whether over half of the rows have distinct timestamps, or distinct values in those and the
   // columns that are not fields. The latter must also distinguish 99% of the distinct rows, which a
@@ -96,7 +92,6 @@ class RowSpool {
   uint64_t next_row_index_ = 0;                         // At the position of row_file_.
   std::string buffer_;
   std::vector<uint64_t> row_hashes_;
-  std::optional<uint64_t> float16_hash_;
   std::vector<RowKeys> row_keys_;
   IdColumnFinder id_column_finder_;
   RankedColumns ranked_columns_;

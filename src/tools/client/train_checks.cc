@@ -100,18 +100,12 @@ StatusOr<std::optional<std::string>> AdviseSeparateFile(
   return advice.empty() ? std::nullopt : std::optional(advice + ".");
 }
 
-// Whether a row of `overlap` without a stored key is certainly not in the model.
-StatusOr<bool> HasComparableRowKeys(BlockingClient& client, const Overlap& overlap) {
-  if (overlap.has_rounded_numbers) return false;
-  return HasAllRowKeys(client, overlap.producer_id);
-}
-
 // Anchors give only estimates. Appends those of `overlap`, a complete part, that `matches` does not
 // refute.
 Status AppendEstimatedRows(BlockingClient& client, RowInterval new_rows, const Overlap& overlap,
                            const RowMatches& matches, std::vector<RowInterval>& repeated_rows,
                            std::vector<RowInterval>& covered_rows) {
-  ASSIGN_OR_RETURN(bool has_all_keys, HasComparableRowKeys(client, overlap));
+  ASSIGN_OR_RETURN(bool has_all_keys, HasAllRowKeys(client, overlap.producer_id));
   std::vector<RowInterval> estimate = overlap.uncertain_rows;
   estimate.push_back(overlap.rows);
   // An anchor that ignores the order may also stand for the parts before its own.
@@ -166,7 +160,7 @@ StatusOr<SentRows> ClassifySentRows(BlockingClient& client, RowInterval new_rows
         AppendEstimatedRows(client, new_rows, overlap, matches, sent.repeated, sent.covered));
     if (!explanation || is_in_model) continue;
     if (!sent.incomplete_part_advice) sent.incomplete_part_advice = std::move(explanation);
-    ASSIGN_OR_RETURN(const bool has_all_keys, HasComparableRowKeys(client, overlap));
+    ASSIGN_OR_RETURN(const bool has_all_keys, HasAllRowKeys(client, overlap.producer_id));
     sent.can_list_missing_rows &= has_all_keys;
   }
   return sent;

@@ -23,6 +23,13 @@ uint64_t GetInputSize(const std::string& path) {
   return error || path == "-" ? 0 : size;
 }
 
+StatusOr<RequestRowReader> OpenInput(const ModelDescription& model,
+                                     const TrainFileOptions& options) {
+  TableOptions table = options.table;
+  table.keeps_other_cells = true;
+  return RequestRowReader::Open(options.path, model, table);
+}
+
 // The first tag stands for the next part, whose row count is unknown.
 std::vector<uint64_t> ListPartTags(const KnownParts& known) {
   std::vector<uint64_t> tags = {ComputePartTag(known.unused_producer_id, /*row_count=*/0)};
@@ -41,7 +48,7 @@ class Trainer {
         options_(options),
         spool_(spool),
         request_key_(request_key),
-        anchors_(spool.row_hashes(), spool.float16_hash()),
+        anchors_(spool.row_hashes()),
         row_keys_(spool, anchors_),
         summary_{.row_count = spool.row_count(), .positive_count = spool.positive_count()},
         sender_(client, spool, row_keys_, options, request_key, summary_) {}
@@ -58,6 +65,7 @@ class Trainer {
       RETURN_IF_ERROR(CheckLastLine(spool_));
     }
     ASSIGN_OR_RETURN(known_, std::move(known));
+    initial_end_row_index_ = known_.GetEndRowIndex();
     const bool compares_row_keys = !known_.name || IsRemainder(known_);
     if (compares_row_keys) {
       const std::string& id =
@@ -165,18 +173,40 @@ class Trainer {
       } else if (!spool_.has_row_ids()) {
         search.excluded_tag = tag;
       }
-      ASSIGN_OR_RETURN(const RowMatches matches, MatchAppliedRows(part, std::move(search)));
-      RETURN_IF_ERROR(CheckAppliedRows(spool_, matches));
+      ASSIGN_OR_RETURN(const RowMatches matches, MatchAppliedRows(part, search));
+      Status status = CheckAppliedRows(spool_, matches);
+      if (absl::IsAlreadyExists(status) && was_complete && part.rows.end < spool_.row_count()) {
+        status = CheckPartWithoutLaterRows(part, search);
+      }
+      RETURN_IF_ERROR(status);
     }
     return OkStatus();
+  }
+
+  // Appended rows change the rules and their limits, so this reads the file again up to the end of
+  // `part`. It succeeds if the input is a pipe, or those rows have changed.
+  Status CheckPartWithoutLaterRows(const FilePart& part, const RowSearch& search) {
+    if (GetInputSize(options_.path) == 0) return OkStatus();
+    ASSIGN_OR_RETURN(RequestRowReader reader, OpenInput(model_, options_));
+    ASSIGN_OR_RETURN(RowSpool spool, RowSpool::Create(reader, part.rows.end));
+    constexpr auto kKey = &RowSpool::RowKeys::columns;
+    if (!std::ranges::equal(spool.row_keys(), spool_.row_keys().first(part.rows.end), {}, kKey,
+                            kKey)) {
+      return OkStatus();
+    }
+    Trainer trainer(client_, model_, options_, spool, request_key_);
+    ASSIGN_OR_RETURN(const RowMatches matches, trainer.MatchAppliedRows(part, search));
+    return CheckAppliedRows(spool, matches);
   }
 
   // Whether a search for the rows of `part`, which is complete, can differ from the one before its
   // first batch only by the rows of concurrent runs.
   StatusOr<bool> CanRepeatSearch(const FilePart& part) {
-    // Appended rows and removed columns change the rules and their limits.
+    // The run that started the next part has searched for this one.
+    if (part.rows.end < initial_end_row_index_) return false;
+    // Removed columns change the rules and their limits.
     const std::optional<PartMetadata> stored = PartMetadata::Parse(part.producer.metadata);
-    if (!stored || part.rows.end < spool_.row_count()) return false;
+    if (!stored) return false;
     ASSIGN_OR_RETURN(const RowSpool::Prefix prefix, spool_.ReadPrefix(part.rows.end));
     if (prefix.other_columns.values != stored->other_columns.values) return false;
     // Its own keys must hide those of later runs.
@@ -185,6 +215,13 @@ class Trainer {
 
   StatusOr<RowMatches> MatchAppliedRows(const FilePart& part, RowSearch search) {
     const auto unapplied_rows = SubtractIntervals({part.rows}, part.ListAppliedRows());
+    if (!unapplied_rows.empty()) {
+      // An overlap with `unapplied_rows` is no evidence for the others. The search of the whole
+      // part must match too, because fewer rows have lower limits.
+      ASSIGN_OR_RETURN(RowMatches matches,
+                       row_keys_.MatchRows(client_, part.ListAppliedRows(), search));
+      if (matches.repeated_rows.empty() && matches.ambiguous_rows.empty()) return matches;
+    }
     std::vector<uint64_t>& own_tags = search.own_tags;
     while (true) {
       ASSIGN_OR_RETURN(RowMatches matches, row_keys_.MatchRows(client_, {part.rows}, search));
@@ -317,7 +354,8 @@ class Trainer {
   TrainSummary summary_;
   PartSender sender_;
   KnownParts known_;
-  size_t sent_part_count_ = 0;  // The first ones of known_.parts.
+  uint64_t initial_end_row_index_ = 0;  // Of known_, before this run's first batch.
+  size_t sent_part_count_ = 0;          // The first ones of known_.parts.
   bool has_overlap_ = false;
 };
 
@@ -348,13 +386,11 @@ StatusOr<TrainSummary> TrainFile(BlockingClient& client, const ModelDescription&
   if (options.table.label_column.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "the label column's name is empty");
   }
-  TableOptions table = options.table;
-  table.keeps_other_cells = true;
   // A file that grows all the time must still get its refusal.
   constexpr int kMaxReadCount = 3;
   for (int read_count = 1;; ++read_count) {
     const uint64_t input_size = GetInputSize(options.path);
-    ASSIGN_OR_RETURN(RequestRowReader reader, RequestRowReader::Open(options.path, model, table));
+    ASSIGN_OR_RETURN(RequestRowReader reader, OpenInput(model, options));
     ASSIGN_OR_RETURN(RowSpool spool, ReadValidRows(reader, options));
     Trainer trainer(client, model, options, spool, reader.request_key());
     StatusOr<TrainSummary> summary = trainer.Run();

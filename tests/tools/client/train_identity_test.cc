@@ -702,11 +702,61 @@ TEST_F(TrainIdentityTest, RerunReportsTheConcurrentOverlapOfAKilledRun) {
   }
 }
 
-// An expected failure: the second run should report 300 rows.
-TEST_F(TrainIdentityTest, KnownIssueGrownFileOmitsTheOverlapOfARunKilledAtItsEnd) {
+TEST_F(TrainIdentityTest, GrownFileReportsTheOverlapOfARunKilledAtItsEnd) {
   const std::string text = InterruptOverlappingRun(/*batch_count=*/10);
-  EXPECT_EQ(TrainText(text + FormatMoreRows(1, 0)).status(), OkStatus());
+  EXPECT_THAT(TrainText(text + FormatMoreRows(1, 0)).status(),
+              api::IsError(kAlreadyExists, "sent lines 202 to 501, so the model has those twice"));
   EXPECT_EQ(CountAppliedRows(), 1301);
+  EXPECT_EQ(TrainText(text + FormatMoreRows(2, 0)).status(), OkStatus());
+}
+
+// An expected failure: the third run should report 300 rows.
+TEST_F(TrainIdentityTest, KnownIssueGrownFileOmitsTheOverlapAfterTwoKilledRuns) {
+  const std::string text = InterruptOverlappingRun(/*batch_count=*/10) + FormatMoreRows(200, 0);
+  service.SetOutcomes({kOk, kPermissionDenied});
+  ASSERT_FALSE(TrainText(text, {.max_rows_in_flight = 100}).ok());
+  ASSERT_EQ(CountAppliedRows(), 1400);
+  EXPECT_EQ(TrainText(text).status(), OkStatus());
+}
+
+TEST_F(TrainIdentityTest, AppendedRowsDoNotLowerTheLimitsForAnEarlierPart) {
+  ASSERT_TRUE(TrainText(FormatRows(1000)).ok());
+  const std::string text = FormatRows(0) + FormatReversedRows(100, 0);
+  ASSERT_TRUE(TrainText(text).ok());
+  EXPECT_EQ(TrainText(text + FormatMoreRows(1000, 5000)).status(), OkStatus());
+}
+
+TEST_F(TrainIdentityTest, OverlapOfUnsentRowsIsNotReportedAsLearnedTwice) {
+  const std::string text = FormatRows(1000) + FormatMoreRows(1, 5);
+  service.SetOutcomes({kOk, kOk, kPermissionDenied});
+  ASSERT_FALSE(TrainText(text, {.max_rows_in_flight = 100}).ok());
+  ASSERT_TRUE(TrainText(FormatRows(1, 5) + FormatReversedRows(500, 500)).ok());
+  const Status status = TrainText(text).status();
+  EXPECT_THAT(status, api::IsError(kAlreadyExists, "cannot be completed"));
+  EXPECT_THAT(GetMessage(status), testing::Not(HasSubstr("roll back")));
+}
+
+TEST_F(TrainIdentityTest, RerunIgnoresThePartialKeysOfALaterRun) {
+  const auto format_month = [](int month, std::string_view export_day) {
+    std::string text = kDatedHeader;
+    for (int index = 0; index < 100; ++index) {
+      text += fmt::format("{0}-{1},c{2}-{1},{3},0\n", month, index, index % 5 == 0 ? 0 : month,
+                          export_day);
+    }
+    return text;
+  };
+  ASSERT_TRUE(TrainText(format_month(1, "")).ok());
+  ASSERT_TRUE(TrainText(format_month(2, "")).ok());
+  ASSERT_TRUE(TrainText(format_month(2, "monday"), {.producer_id = "second pass"}).ok());
+  EXPECT_EQ(TrainText(format_month(2, "")).status(), OkStatus());
+}
+
+TEST_F(TrainIdentityTest, EqualFieldsAreRefusedIfTheIndexHasLostItsName) {
+  ASSERT_TRUE(TrainText("time,customer,y\n2025-04-01,a,0\n").ok());
+  EXPECT_THAT(TrainText(",customer,y\n2025-05-01,a,0\n").status(),
+              api::IsError(kAlreadyExists, "columns that are not fields"));
+  ASSERT_TRUE(TrainText("customer,y\nb,0\n").ok());
+  EXPECT_EQ(TrainText(",customer,y\n0,b,0\n").value().skipped_row_count, 1);
 }
 
 TEST_F(TrainIdentityTest, RerunDoesNotReportALaterRunAsConcurrent) {
