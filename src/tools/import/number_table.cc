@@ -196,6 +196,13 @@ class TableParser {
  private:
   // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
   Status ParseComment(std::string_view line) {
+    if (HasIgnoredColumns() && SplitAtDelimiter(line).ok() && cells_.size() == header_.cell_count &&
+        ParseId(cells_[header_.cell_indices[0]]) &&
+        ParseCell<double>(cells_[header_.cell_indices[1]])) {
+      return MakeError(kInvalid,
+                       "the line may be a comment, or a row whose ignored first cell starts like "
+                       "one; delete the line or the first column");
+    }
     if (row_count_ > 0 || is_matrix_ || HasNamedIdColumns()) return OkStatus();
     const std::string_view text = line.substr(line.find_first_of("#%") + 1);
     ASSIGN_OR_RETURN(const auto header, ParseCommentHeader(text, columns_));
@@ -218,11 +225,18 @@ class TableParser {
     delimiter_ = FindDelimiter(header_line);
     ASSIGN_OR_RETURN(record_, SplitRecord(std::string(header_line), delimiter_));
     max_cell_count_ = record_.size();
+    may_have_unnamed_index_ =
+        delimiter_ == ' ' && header_line.starts_with(' ') && !header_line.contains("  ");
     return OkStatus();
   }
 
   // An ignored cell may be empty or have any text, so SplitCells would shift the cells after it.
   Status SplitAtDelimiter(std::string_view line) {
+    if (may_have_unnamed_index_ && !IsBlank(line.front())) {
+      return MakeError(kInvalid,
+                       "the header starts with a space and this row does not, so the first column "
+                       "may be an unnamed index; name that column, or remove the space");
+    }
     ASSIGN_OR_RETURN(record_, SplitRecord(std::string(line), delimiter_));
     cells_.assign(record_.begin(), record_.end());
     if (cells_.size() > max_cell_count_) {
@@ -335,8 +349,9 @@ class TableParser {
   std::vector<std::string_view> cells_;
   TableHeader header_{.cell_count = columns_.size()};
   bool has_header_line_ = false;
-  // These three are used only with ignored columns.
+  // These four are used only with ignored columns.
   char delimiter_ = ' ';
+  bool may_have_unnamed_index_ = false;
   size_t max_cell_count_ = 0;        // Includes the header's trailing empty cells.
   std::vector<std::string> record_;  // Owns the text of cells_.
   bool starts_with_indices_ = false;

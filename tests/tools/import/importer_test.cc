@@ -250,6 +250,21 @@ TEST_F(ImporterTest, IgnoredColumnsDoNotShiftCells) {
   }
 }
 
+TEST_F(ImporterTest, RowThatStartsLikeACommentIsRefused) {
+  const std::string start = "color,source,target,weight\nred,0,1,0.5\n";
+  for (const char* row : {"\"#ff0000\",0,2,0.5\n", "#ff0000,0,2,0.5\n"}) {
+    EXPECT_THAT(ImportFiles({start + row}), HasSubstr("line 3: the line may be a comment")) << row;
+  }
+  EXPECT_EQ(ImportFiles({start + "# a comment\n\"#note\",,,\n"}), "");
+  EXPECT_EQ(ImportFiles({"source,target,weight,color\n0,1,0.5,red\n#0,2,0.5,red\n"}), "");
+}
+
+TEST_F(ImporterTest, UnnamedIndexBeforeASpaceIsRefused) {
+  EXPECT_THAT(ImportFiles({" source target weight note\n0 21 30 0.5 \n"}),
+              HasSubstr("may be an unnamed index"));
+  EXPECT_EQ(ImportFiles({" source target weight note\n 21 30 0.5 a\n"}), "");
+}
+
 TEST_F(ImporterTest, ColumnIndicesAboveFloatsAreRefused) {
   for (const char* text : {"0,1,2\n1.0,9.0,0.5\n", "0\t1\t2\n1\t9\t1.0\n"}) {
     EXPECT_THAT(ImportFiles({text}), HasSubstr("header of column indices")) << text;
