@@ -14,7 +14,13 @@ above the target duration. The size limit then stayed at its minimum, although a
 A model testing long batches found the same cause on real processes, as `consecutive-splits-stale-scores`: each split of a step restarted the wait for an empty step, and two of them got scores refused.
 Its script now holds, with a highest version age of 770 ms.
 
-**Still open.** In 6 of the 30, some scores time out on the saturated servers, also before the pause (`KnownIssueSaturatedServersLetScoresTimeOut`). In 3, a step that passes 1 s is split.
-Of seeds 80,001 to 80,030, no gap reached 1 s in any of the five cases, and 4 or 5 seeds had 1 to 9 timeouts. In four of those seeds, 23 of 24 timeouts were of requests of 70 rows.
-These are bulk scoring, which gets one slice for 4 of training, or for 64 in an overdue step, and a slice takes 22 ms here.
-With the same share as training for bulk scoring, those 30 seeds had no timeout without a fault. That was not kept: it ends the priority of training, and its effect on live scores was not measured.
+**Timeouts on saturated servers.** Of seeds 80,001 to 80,030, 4 or 5 had 1 to 9 timeouts, with or without a fault. In four of those seeds, 23 of 24 timeouts were of requests of 70 rows.
+These are bulk scoring, which got one slice for 4 of training however long it had waited, or for 64 in an overdue step, and a slice takes 22 ms here.
+Now a bulk request that has waited 100 ms on a server gets training's usual share, and [a step is overdue later](bug-half-power-loss-refuses-scores.md).
+`CommitGapSeedsTest.SaturatedServersRefuseNoScore` shows it, and seeds 930,001 to 930,030 refused no score in any of the five cases. It was not shown on real processes.
+
+**Failed attempts.** The later overdue step alone left 2 of 30 seeds, and with a doubled bulk share 2 of 60. Saving 32 or 64 slices for bulk scoring helped in neither of two seeds.
+
+**Cost.** Beside a bulk backlog on saturated servers, training gets half of the slices instead of four fifths. With all three classes, live scoring gets 67% instead of 76%.
+
+**Still open.** In 3 of 30 seeds, an attempt with a paused scorer is discarded, earlier because its step passed 1 s and was split. No score is refused, and the commit gap holds.

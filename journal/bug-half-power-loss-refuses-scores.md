@@ -6,10 +6,14 @@
 - **Cause and fix.** Those bursts went away with [the limit that followed a past latency](bug-stall-beyond-timeout-refuses-scores.md).
 - **Test.** `HalfPowerLossTest.RefusesNoBurstOfScores` in `tests/simulation/known_issues_test.cc`. Of the same 64 seeds, none then had over 7 refusals.
   After later changes, 4 of the seeds 1 to 48 had over 20 again (21, 24, 124 and 205), so the bursts are not gone.
-- **Cause of the remaining bursts (open).** They are timeouts, and no refusals by admission control. On a group's last server a step takes over 1 s. Once it is overdue, `SliceScheduler`
-  gives live scoring one slice of 22 ms for four of training, and slow scores make a step overdue sooner. `KnownIssueOverdueStepsLetScoresTimeOut` expects a burst.
-- **Attempts.** Of the seeds 1 to 96, 6 have over 20 refusals. Equal shares in an overdue step left 2, and a minimum of 750 ms before a step is overdue left 3.
-  With no priority for overdue steps none did, and the simulated tests of overloads, commit gaps and long batches passed. That was not kept: on real processes this priority is what
-  [ended stale scores in a scoring overload](overload-freshness.md), and that measurement was not repeated without it.
-- **Also open.** 16 of the 64 seeds had 1 to 7, as [saturated servers](bug-commit-gap-on-other-seeds.md) cause without a fault. On 400 servers, commits stopped for 2.1 s and
-  the scores were refused as stale. That has another cause, which the simulation does not show.
+- **Cause of most remaining bursts.** They are timeouts, and no refusals by admission control. In an overdue step, `SliceScheduler` gives live scoring one slice for four of training.
+  Slow scores made a step overdue from 400 ms on, which slowed them further, although empty steps now keep the version fresh.
+- **Fix.** A step is overdue only 1 s after the last commit. `SliceSchedulerTest.TrainingHasPriorityOnlyWhileFreshnessIsAtRisk` has the rule. Before, 6 of the seeds 1 to 96 had over 20 refusals;
+  after, 2 and 1 of 100 did, on two commits.
+- **Cost.** Noisy runs showed no clear one in the [scoring overload](overload-freshness.md) that the earlier rule was made for. With 6 real servers on one core of a busy machine and 12,000 scores a second, five alternated runs had
+  longest commit gaps of 758 to 789 ms before and 755 to 830 ms after, and no stale score or timeout. In three runs each of the heavy case of `test_three_times_the_capacity`, none had a stale score,
+  but two with the new rule had 35 and 9 `unavailable` scores. The last loads of those with the old rule had none, and their earlier loads were not recorded.
+  With 6,000 instead of 2,400 training rows a second, six runs each had no stale score or timeout; the five that reported a gap had 783 to 1,396 ms before, and 929 to 1,198 ms after.
+- **Attempts.** Equal shares in an overdue step left 2 of 96 seeds, and a minimum of 750 ms left 3. No priority at all left none of 200, but nothing then protects a step that gets no empty step.
+- **Open.** About one seed in 100 still has a burst of timeouts (`KnownIssueLastServersLetScoresTimeOut`). In a traced one no commit gap reached 1 s, and another kept its burst with a threshold of 9 s.
+  The cause is unknown. On 400 servers, commits stopped for 2.1 s and the scores were refused as stale. That has another cause, which the simulation does not show.

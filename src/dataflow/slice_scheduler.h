@@ -11,24 +11,30 @@
 
 namespace neurocut::dataflow {
 
+struct OverdueWork {
+  bool has_step = false;
+  bool has_bulk_request = false;
+};
+
 // Divides a server's compute slices among the classes of work (journal/overload-freshness.md).
 //
 // While all have work, live scoring gets 16 slices for 4 of training and 1 of bulk scoring.
-// Saturated scoring therefore makes a step five times as slow, and the version also ages while a
-// score is queued. So training gets 64 once the step is overdue, which is sooner when scores are
-// slow.
+// Saturated scoring therefore makes a step five times as slow, so training gets 64 once the step is
+// overdue. Bulk scoring gets 4 once a request is overdue, since its client's timeout must cover
+// every stage of several passes.
 class SliceScheduler {
  public:
   void ObserveCommit(TimePoint time) { last_commit_time_ = std::max(last_commit_time_, time); }
 
-  // `scoring_delay` is the age of the oldest live scoring request.
-  bool IsStepOverdue(TimePoint now, Duration scoring_delay) const {
-    return now >= last_commit_time_ + std::max(kMinOverdueAge, kMaxOverdueAge - 2 * scoring_delay);
+  // `bulk_delay` is the age of the first bulk scoring request.
+  OverdueWork FindOverdueWork(TimePoint now, Duration bulk_delay) const {
+    return {now >= last_commit_time_ + kOverdueVersionAge, bulk_delay >= kOverdueBulkDelay};
   }
 
   // `compute` runs one slice of a class, or returns false if that has no work. So does this method.
-  bool ComputeSlice(bool is_step_overdue, absl::FunctionRef<bool(wire::PassClass)> compute) {
-    const std::array<int64_t, 3> strides = {4, is_step_overdue ? 1 : 16, 64};
+  bool ComputeSlice(OverdueWork overdue, absl::FunctionRef<bool(wire::PassClass)> compute) {
+    const std::array<int64_t, 3> strides = {4, overdue.has_step ? 1 : 16,
+                                            overdue.has_bulk_request ? 16 : 64};
     std::array classes = {wire::LIVE_SCORING, wire::TRAINING, wire::BULK_SCORING};
     std::ranges::sort(classes, {}, [&](wire::PassClass pass_class) {
       return std::pair(virtual_times_[pass_class] + strides[pass_class], pass_class);
@@ -60,10 +66,9 @@ class SliceScheduler {
   // Only bulk scoring saves slices while it has no work, so that its small share does not make an
   // occasional request slow.
   static constexpr int64_t kMaxSavedBulkSliceCount = 8;
-  // Scoring keeps its share for this long after each commit, so that training cannot starve it.
-  static constexpr Duration kMinOverdueAge = 400ms;
-  // Above the duration that StepSizer aims for, and half of kMaxVersionAge.
-  static constexpr Duration kMaxOverdueAge = 1s;
+  // Half of kMaxVersionAge. A step that makes progress gets an empty step before that.
+  static constexpr Duration kOverdueVersionAge = 1s;
+  static constexpr Duration kOverdueBulkDelay = 100ms;
 
   TimePoint last_commit_time_ = kDistantPast;
   std::array<int64_t, 3> virtual_times_ = {};  // By class.

@@ -4,9 +4,9 @@
 
 namespace neurocut::dataflow {
 
-Duration StageRunner::GetScoringDelay() const {
+Duration StageRunner::GetBulkDelay() const {
   const TimePoint now = environment_.GetTime();
-  return now - queue_.GetArrivalTime(wire::LIVE_SCORING).value_or(now);
+  return now - queue_.GetArrivalTime(wire::BULK_SCORING).value_or(now);
 }
 
 void StageRunner::HandleRequest(NodeId router, wire::StageRequest& request,

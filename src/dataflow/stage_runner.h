@@ -23,13 +23,13 @@ class StageRunner {
   double scored_row_count() const { return scored_row_count_; }
   uint64_t training_slice_count() const { return queue_.training_slice_count(); }
   bool HasRequests() const { return !queue_.IsEmpty(); }
-  // The age of the oldest live scoring request, or 0.
-  Duration GetScoringDelay() const;
+  // The age of the first bulk scoring request, or 0.
+  Duration GetBulkDelay() const;
 
   // Declines the request if there is no `context`.
   void HandleRequest(NodeId router, wire::StageRequest& request,
                      std::optional<StageContext> context);
-  void SetStepOverdue(bool is_overdue) { queue_.SetStepOverdue(is_overdue); }
+  void SetOverdueWork(OverdueWork overdue) { queue_.SetOverdueWork(overdue); }
   // Also sends the replies of the requests that workers have finished. Returns false if
   // `pass_class` has no request for the node's thread.
   bool ComputeSlice(wire::PassClass pass_class);

@@ -70,8 +70,8 @@ void TaskQueue::Insert(wire::PassClass pass_class, StageTask task) {
   threads_.WakeWorkers(1);
 }
 
-void TaskQueue::SetStepOverdue(bool is_overdue) {
-  is_step_overdue_.store(is_overdue, std::memory_order_relaxed);
+void TaskQueue::SetOverdueWork(OverdueWork overdue) {
+  overdue_work_.store(overdue, std::memory_order_relaxed);
 }
 
 size_t TaskQueue::CountParts() const {
@@ -116,7 +116,7 @@ bool TaskQueue::ComputeWorkerSlice(size_t thread_index) {
   };
   const auto start_time = std::chrono::steady_clock::now();
   SliceScheduler& scheduler = schedulers_[thread_index];
-  if (!scheduler.ComputeSlice(is_step_overdue_, compute_slice)) return false;
+  if (!scheduler.ComputeSlice(overdue_work_, compute_slice)) return false;
   scheduler.ObserveSliceDuration(std::chrono::steady_clock::now() - start_time);
   return true;
 }

@@ -36,7 +36,7 @@ class TaskQueue {
 
   void Insert(wire::PassClass pass_class, StageTask task);
   // See SliceScheduler.
-  void SetStepOverdue(bool is_overdue);
+  void SetOverdueWork(OverdueWork overdue);
   // Returns false if the class has no work for the node's thread. All threads drop the tasks that
   // have expired at `now`.
   bool ComputeSlice(wire::PassClass pass_class, TimePoint now);
@@ -69,7 +69,7 @@ class TaskQueue {
   bool is_delegating_;
   std::function<void()> on_finished_;
   std::vector<SliceScheduler> schedulers_;  // By thread index.
-  std::atomic<bool> is_step_overdue_ = false;
+  std::atomic<OverdueWork> overdue_work_;
   std::atomic<uint64_t> training_slice_count_ = 0;
 
   mutable std::mutex mutex_;                                // Guards the members below.

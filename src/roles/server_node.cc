@@ -238,14 +238,13 @@ TimePoint ServerNode::Advance() {
 
 bool ServerNode::ComputeSlice() {
   const TimePoint start_time = environment_.GetTime();
-  const bool is_step_overdue =
-      slice_scheduler_.IsStepOverdue(start_time, stages_.GetScoringDelay());
-  stages_.SetStepOverdue(is_step_overdue);
+  dataflow::OverdueWork overdue =
+      slice_scheduler_.FindOverdueWork(start_time, stages_.GetBulkDelay());
+  stages_.SetOverdueWork(overdue);
   // Only this thread can lead a preparation, and the workers can score meanwhile.
-  const bool prefers_training =
-      is_step_overdue || (threads_.thread_count() > 1 && attempts_.IsPreparing());
+  overdue.has_step |= threads_.thread_count() > 1 && attempts_.IsPreparing();
   const bool has_computed =
-      slice_scheduler_.ComputeSlice(prefers_training, [this](wire::PassClass pass_class) {
+      slice_scheduler_.ComputeSlice(overdue, [this](wire::PassClass pass_class) {
         return (pass_class == wire::TRAINING &&
                 (attempts_.ComputeSlice() || rollback_.ComputeSlice())) ||
                stages_.ComputeSlice(pass_class);

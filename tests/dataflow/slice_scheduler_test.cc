@@ -8,7 +8,7 @@ namespace neurocut::dataflow {
 namespace {
 
 // Returns one character for each slice: 's' for live scoring, 't' for training, 'b' for bulk.
-std::string RecordSlices(Duration version_age, Duration scoring_delay,
+std::string RecordSlices(Duration version_age, Duration bulk_delay,
                          std::string_view classes_with_work = "st", size_t slice_count = 10,
                          Duration slice_duration = 300us) {
   const TimePoint now{1000s};
@@ -21,7 +21,7 @@ std::string RecordSlices(Duration version_age, Duration scoring_delay,
     return true;
   };
   while (slices.size() < slice_count) {
-    EXPECT_TRUE(scheduler.ComputeSlice(scheduler.IsStepOverdue(now, scoring_delay), compute_slice));
+    EXPECT_TRUE(scheduler.ComputeSlice(scheduler.FindOverdueWork(now, bulk_delay), compute_slice));
     scheduler.ObserveSliceDuration(slice_duration);
   }
   return slices;
@@ -30,7 +30,7 @@ std::string RecordSlices(Duration version_age, Duration scoring_delay,
 TEST(SliceSchedulerTest, TrainingHasPriorityOnlyWhileFreshnessIsAtRisk) {
   EXPECT_EQ(RecordSlices(800ms, 10ms), "sssstsssst");
   EXPECT_EQ(RecordSlices(1s, 10ms), "tttsttttst");
-  EXPECT_EQ(RecordSlices(500ms, 300ms), "tttsttttst");
+  EXPECT_EQ(RecordSlices(999ms, 300ms), "sssstsssst");
   EXPECT_EQ(RecordSlices(300ms, 1s), "sssstsssst");
   EXPECT_EQ(RecordSlices(5s, 0s, "s"), "ssssssssss");
 }
@@ -44,6 +44,12 @@ TEST(SliceSchedulerTest, BulkScoringGetsTheSmallestShare) {
   EXPECT_EQ(std::ranges::count(slices, 's'), 160);
   EXPECT_EQ(std::ranges::count(slices, 'b'), 10);
   EXPECT_EQ(RecordSlices(0s, 0s, "b"), "bbbbbbbbbb");
+}
+
+TEST(SliceSchedulerTest, OverdueBulkRequestGetsTheShareOfTraining) {
+  const std::string slices = RecordSlices(0s, 100ms, "stb", 240);
+  EXPECT_EQ(std::ranges::count(slices, 's'), 160);
+  EXPECT_EQ(std::ranges::count(slices, 'b'), 40);
 }
 
 }  // namespace

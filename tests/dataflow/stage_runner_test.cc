@@ -105,8 +105,9 @@ TEST_F(StageRunnerTest, SmallScoringRequestOvertakesAnOlderLargeOne) {
 
 TEST_F(StageRunnerTest, ComputesNoExpiredRequest) {
   SubmitRequest(MakeRequest(MakePass(/*is_training=*/false), wire::LIVE_SCORING));
+  SubmitRequest(MakeRequest(MakePass(/*is_training=*/false), wire::BULK_SCORING));
   environment_.AdvanceTime(101ms);
-  EXPECT_EQ(runner_.GetScoringDelay(), 101ms);
+  EXPECT_EQ(runner_.GetBulkDelay(), 101ms);
   EXPECT_TRUE(ComputeReplies().empty());
   EXPECT_EQ(runner_.workspace().visit_count(), 0);
 }

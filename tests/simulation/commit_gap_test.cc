@@ -169,17 +169,13 @@ TEST_P(CommitGapSeedsTest, ScorerPaused) {
       kSeedCount);
 }
 
-// Without any fault, some scores time out on servers that training saturates. This test expects
-// that known issue, and fails once no score is refused.
-TEST_P(CommitGapSeedsTest, KnownIssueSaturatedServersLetScoresTimeOut) {
-  uint64_t refused_score_count = 0;
+TEST_P(CommitGapSeedsTest, SaturatedServersRefuseNoScore) {
   RunWithLongSteps(
-      [&](Simulation& run) {
+      [](Simulation& run) {
         run.scheduler.RunFor(5500ms);
-        refused_score_count += run.clients.counters().refused_score_count;
+        EXPECT_EQ(run.clients.counters().refused_score_count, 0);
       },
       kSeedCount);
-  EXPECT_GT(refused_score_count, 0);
 }
 
 auto ListSmallClusters() {

@@ -9,7 +9,8 @@ namespace {
 // Unlike RunScenario, this does not wait for the cluster to recover afterwards.
 void RunSeed(uint64_t seed, const ClusterOptions& options,
              absl::FunctionRef<void(Simulation&)> scenario) {
-  Simulation run(seed, MakeModel(seed, /*has_work_limit=*/false), options);
+  Simulation run(seed, MakeModel(seed, /*has_work_limit=*/false), options,
+                 GetTraceSeed() != 0 ? stdout : nullptr);
   run.clients.AddScorer(20ms);
   for (int index = 0; index < 2; ++index) run.clients.AddProducer({});
   run.ExpectProgress();
@@ -82,11 +83,12 @@ TEST(HalfPowerLossTest, RefusesNoBurstOfScores) {
   }
 }
 
-// About one seed in 16 shows it.
-TEST(HalfPowerLossTest, KnownIssueOverdueStepsLetScoresTimeOut) {
-  ExpectKnownViolation(51, [](uint64_t seed) {
+// About one seed in 100 shows it.
+TEST(HalfPowerLossTest, KnownIssueLastServersLetScoresTimeOut) {
+  const auto has_burst = [](uint64_t seed) {
     return CountRefusalsAfterHalfPowerLoss(seed) > kMaxRefusedScoreCount;
-  });
+  };
+  ExpectKnownViolation(82, has_burst, /*seed_count=*/600);
 }
 
 }  // namespace

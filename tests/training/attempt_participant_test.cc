@@ -142,7 +142,8 @@ class SingleServerRun {
   }
 
   void ComputeSlices() {
-    stages_.SetStepOverdue(true);  // Otherwise scoring would take most of the test's time.
+    // Otherwise scoring would take most of the test's time.
+    stages_.SetOverdueWork({.has_step = true});
     attempts_.ComputeSlice();
     for (const auto pass_class : {wire::LIVE_SCORING, wire::TRAINING, wire::BULK_SCORING}) {
       stages_.ComputeSlice(pass_class);
