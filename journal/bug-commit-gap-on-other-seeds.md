@@ -23,4 +23,4 @@ Now a bulk request that has waited 100 ms on a server gets training's usual shar
 
 **Cost.** Beside a bulk backlog on saturated servers, training gets half of the slices instead of four fifths. With all three classes, live scoring gets 67% instead of 76%.
 
-**Still open.** In 3 of 30 seeds, an attempt with a paused scorer is discarded, earlier because its step passed 1 s and was split. No score is refused, and the commit gap holds.
+**Still open.** In 3 of 30 seeds, an attempt with a paused scorer is discarded, earlier because its step passed 1 s and was split. No score is refused, and the commit gap holds. Of 70 further seeds, 2 showed it. `KnownIssuePausedScorerGetsAnAttemptDiscarded` is its expected failure.

@@ -1,6 +1,7 @@
 // Pauses and link stalls in a cluster with dedicated trainers and steps of 200 to
 // 400 ms. All bounds are in simulated time.
 #include "dataflow/role_assignment.h"
+#include "tests/simulation/known_issue.h"
 #include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
@@ -17,7 +18,8 @@ class CommitGapTest : public testing::TestWithParam<std::pair<ClusterOptions, ui
   }
 
   static void RunWithLongSteps(absl::FunctionRef<void(Simulation&)> scenario,
-                               uint64_t seed_count = 1) {
+                               uint64_t seed_count = 1,
+                               std::optional<uint64_t> only_seed = std::nullopt) {
     ClusterOptions options = GetParam().first;
     options.controller_count = 5;
     options.checkpoint_interval = 10s;
@@ -37,7 +39,8 @@ class CommitGapTest : public testing::TestWithParam<std::pair<ClusterOptions, ui
           run.history.TakeMaxCommitGap();
           scenario(run);
         },
-        seed_count, [](uint64_t seed) { return MakeModel(seed, /*has_work_limit=*/false); });
+        seed_count, [](uint64_t seed) { return MakeModel(seed, /*has_work_limit=*/false); },
+        only_seed);
   }
 
   void ExpectCommitsEverySecond(Simulation& run) {
@@ -176,6 +179,22 @@ TEST_P(CommitGapSeedsTest, SaturatedServersRefuseNoScore) {
         EXPECT_EQ(run.clients.counters().refused_score_count, 0);
       },
       kSeedCount);
+}
+
+// About one seed in 20 shows it.
+TEST_P(CommitGapSeedsTest, KnownIssuePausedScorerGetsAnAttemptDiscarded) {
+  ExpectKnownViolation(9001, [](uint64_t seed) {
+    DiscardedAttemptCounter discarded_attempts;
+    RunWithLongSteps(
+        [&](Simulation& run) {
+          run.cluster.AddObserver(discarded_attempts);
+          run.cluster.Pause(DrawServer(run, /*is_trainer=*/false), 2s);
+          run.scheduler.RunFor(5500ms);
+          run.cluster.RemoveObserver(discarded_attempts);
+        },
+        /*seed_count=*/1, seed);
+    return discarded_attempts.count() > 0;
+  });
 }
 
 auto ListSmallClusters() {

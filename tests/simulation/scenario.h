@@ -34,8 +34,10 @@ inline void PrintTo(const ClusterOptions& options, std::ostream* stream) {
 inline void RunScenario(
     const ClusterOptions& options, absl::FunctionRef<void(Simulation&)> scenario,
     uint64_t default_seed_count = 2,
-    absl::FunctionRef<std::unique_ptr<model::Network>(uint64_t)> make_model = MakeScenarioModel) {
-  for (const uint64_t seed : ListSeeds(default_seed_count)) {
+    absl::FunctionRef<std::unique_ptr<model::Network>(uint64_t)> make_model = MakeScenarioModel,
+    std::optional<uint64_t> only_seed = std::nullopt) {
+  for (const uint64_t seed :
+       only_seed ? testing::Range(*only_seed, *only_seed + 1) : ListSeeds(default_seed_count)) {
     SCOPED_TRACE(fmt::format("SCENARIO_TRACE_SEED={}", seed));
     Simulation simulation(seed, make_model(seed), options, GetTraceSeed() != 0 ? stdout : nullptr);
     const int scale = 1 + static_cast<int>(options.partition_count) / 8;
