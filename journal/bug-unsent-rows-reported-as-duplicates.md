@@ -4,8 +4,10 @@
 
 **Cause.** The unsent rows counted toward the share of equal rows, so each applied row whose fields recurred among them was a duplicate.
 
-**Fix.** The applied rows alone must meet the rules too.
+**Fix.** Unless the applied rows alone meet the rules, those with the fields of an unsent row are not reported.
 
 **Test.** `OverlapOfUnsentRowsIsNotReportedAsLearnedTwice`.
 
-**Cost.** One more search before such a refusal. A run that was killed a few rows into an overlap does not report those, like any short overlap without ids.
+**Cost.** One more search before such a refusal. A new event of the other file that equals only an applied row still counts as a duplicate, as in any overlap without ids.
+
+**Failed attempt.** The first version then reported no row at all. A model testing it found about 2,300 unreported duplicates (`RerunReportsTheAppliedStartOfALargeOverlap`).

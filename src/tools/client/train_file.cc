@@ -39,6 +39,24 @@ std::vector<uint64_t> ListPartTags(const KnownParts& known) {
   return tags;
 }
 
+// Returns all rows of `spool` that have the fields of one of `rows`.
+std::vector<RowInterval> ListRowsWithEqualFields(const RowSpool& spool,
+                                                 std::span<const RowInterval> rows) {
+  const std::span<const RowSpool::RowKeys> keys = spool.row_keys();
+  std::vector<uint64_t> field_keys;
+  for (const RowInterval& interval : rows) {
+    for (const auto& row_keys : keys.subspan(interval.begin, interval.size()))
+      field_keys.push_back(row_keys.fields);
+  }
+  std::ranges::sort(field_keys);
+  std::vector<RowInterval> equal_rows;
+  for (uint64_t index = 0; index < keys.size(); ++index) {
+    if (std::ranges::binary_search(field_keys, keys[index].fields))
+      equal_rows.push_back({index, index + 1});
+  }
+  return MergeIntervals(std::move(equal_rows));
+}
+
 class Trainer {
  public:
   Trainer(BlockingClient& client, const ModelDescription& model, const TrainFileOptions& options,
@@ -214,19 +232,20 @@ class Trainer {
   }
 
   StatusOr<RowMatches> MatchAppliedRows(const FilePart& part, RowSearch search) {
-    const auto unapplied_rows = SubtractIntervals({part.rows}, part.ListAppliedRows());
-    if (!unapplied_rows.empty()) {
-      // An overlap with `unapplied_rows` is no evidence for the others. The search of the whole
-      // part must match too, because fewer rows have lower limits.
-      ASSIGN_OR_RETURN(RowMatches matches,
+    auto ignored_rows = SubtractIntervals({part.rows}, part.ListAppliedRows());
+    if (!ignored_rows.empty()) {
+      // An overlap with only the unapplied rows explains each match of a row that equals one.
+      ASSIGN_OR_RETURN(const RowMatches matches,
                        row_keys_.MatchRows(client_, part.ListAppliedRows(), search));
-      if (matches.repeated_rows.empty() && matches.ambiguous_rows.empty()) return matches;
+      if (matches.repeated_rows.empty() && matches.ambiguous_rows.empty()) {
+        ignored_rows = ListRowsWithEqualFields(spool_, ignored_rows);
+      }
     }
     std::vector<uint64_t>& own_tags = search.own_tags;
     while (true) {
       ASSIGN_OR_RETURN(RowMatches matches, row_keys_.MatchRows(client_, {part.rows}, search));
-      matches.repeated_rows = SubtractIntervals(matches.repeated_rows, unapplied_rows);
-      matches.ambiguous_rows = SubtractIntervals(matches.ambiguous_rows, unapplied_rows);
+      matches.repeated_rows = SubtractIntervals(matches.repeated_rows, ignored_rows);
+      matches.ambiguous_rows = SubtractIntervals(matches.ambiguous_rows, ignored_rows);
       if (matches.repeated_rows.empty() && matches.ambiguous_rows.empty()) return matches;
       // A run of a longer copy may have added parts to this file.
       ASSIGN_OR_RETURN(const auto successor_tags, FetchSuccessorTags(client_, own_tags.back()));

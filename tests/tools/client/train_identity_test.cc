@@ -736,6 +736,19 @@ TEST_F(TrainIdentityTest, OverlapOfUnsentRowsIsNotReportedAsLearnedTwice) {
   EXPECT_THAT(GetMessage(status), testing::Not(HasSubstr("roll back")));
 }
 
+TEST_F(TrainIdentityTest, RerunReportsTheAppliedStartOfALargeOverlap) {
+  bool has_other_run = false;
+  const auto start_other_run = [&](const TrainSummary&) {
+    if (std::exchange(has_other_run, true)) return;
+    EXPECT_TRUE(TrainText(FormatRows(0) + FormatReversedRows(500, 180)).ok());
+    service.SetOutcomes({kOk, kOk, kPermissionDenied});
+  };
+  const std::string text = FormatRows(1000);
+  ASSERT_FALSE(TrainText(text, {.max_rows_in_flight = 100, .on_progress = start_other_run}).ok());
+  EXPECT_THAT(GetMessage(TrainText(text).status()),
+              HasSubstr("sent lines 182 to 201, so the model has those twice"));
+}
+
 TEST_F(TrainIdentityTest, RerunIgnoresThePartialKeysOfALaterRun) {
   const auto format_month = [](int month, std::string_view export_day) {
     std::string text = kDatedHeader;
