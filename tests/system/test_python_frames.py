@@ -128,6 +128,8 @@ def test_ambiguous_spellings_are_refused_without_canonical_categories(start_clus
         for values in [True], [2.0, 0.5], [7, None], np.array([0.1], dtype="float32"):
             with pytest.raises(NeurocutError, match='"code": without canonical_categories'):
                 client.score_rows(pd.DataFrame({"code": values}))
+        with pytest.raises(NeurocutError, match="loses its padding"):
+            client.score_rows(pd.DataFrame({"code": ["abc  "]}))
         frame = pd.DataFrame({"code": [7, 0.5, "True", None], "amount": 2.0})
         text_rows = csv.DictReader(frame.to_csv(index=False).splitlines())
         Producer(client, "ledger").send_batch(frame, [1, 0, 1, 0])

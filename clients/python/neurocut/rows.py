@@ -56,6 +56,18 @@ def list_column_values(column: Any) -> list[Any]:
     return [scalar_type(value) if isinstance(value, float) else value for value in values]
 
 
+def check_padding(name: str, texts: list[Any]) -> None:
+    for text in texts:
+        if isinstance(text, str) and text != text.strip(" \t"):
+            raise NeurocutError(
+                "invalid_argument",
+                f'field "{name}": {text!r} loses its padding as an unquoted CSV '
+                "cell, and keeps it in JSON; convert the column with str.strip() for the first, "
+                'or pass astype("string").to_dict("records") for the second, after reset_index() '
+                "if the index has a field",
+            )
+
+
 def format_verbatim_column(name: str, values: list[Any]) -> list[str | None]:
     """Returns the texts of `to_csv`, which writes True and 2.0 where JSON has true and 2."""
     texts = [None if convert_value(name, value) is None else str(value) for value in values]
@@ -68,20 +80,13 @@ def format_verbatim_column(name: str, values: list[Any]) -> list[str | None]:
             f'{present_values[0]}; convert the column with astype("Int64") for the first, or '
             'astype("string") for the second',
         )
-    for text in texts:
-        if text and text != text.strip(" \t"):
-            raise NeurocutError(
-                "invalid_argument",
-                f'verbatim field "{name}": {text!r} loses its padding as an unquoted CSV '
-                "cell, and keeps it in JSON; convert the column with str.strip() for the first, "
-                'or pass astype("string").to_dict("records") for the second, after reset_index() '
-                "if the index has a field",
-            )
+    check_padding(name, texts)
     return texts
 
 
 def check_noncanonical_column(name: str, values: list[Any]) -> None:
     """A stored model may have learned either spelling of a value: that of to_csv or of JSON."""
+    check_padding(name, values)
     for value in values:
         converted = convert_value(name, value)
         if isinstance(converted, int | float) and json.dumps(converted) != str(value):

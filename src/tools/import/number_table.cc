@@ -196,13 +196,8 @@ class TableParser {
  private:
   // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
   Status ParseComment(std::string_view line) {
-    if (HasIgnoredColumns() && SplitAtDelimiter(line).ok() && cells_.size() == header_.cell_count &&
-        ParseId(cells_[header_.cell_indices[0]]) &&
-        ParseCell<double>(cells_[header_.cell_indices[1]])) {
-      return MakeError(kInvalid,
-                       "the line may be a comment, or a row whose ignored first cell starts like "
-                       "one; delete the line or the first column");
-    }
+    RETURN_IF_ERROR(CheckCommentIsNoRow(line));
+    if (is_at_first_row_) last_leading_comment_ = line;
     if (row_count_ > 0 || is_matrix_ || HasNamedIdColumns()) return OkStatus();
     const std::string_view text = line.substr(line.find_first_of("#%") + 1);
     ASSIGN_OR_RETURN(const auto header, ParseCommentHeader(text, columns_));
@@ -217,6 +212,19 @@ class TableParser {
     return OkStatus();
   }
 
+  Status CheckCommentIsNoRow(std::string_view line) {
+    const auto is_number = [this](size_t index) {
+      return index < cells_.size() && ParseCell<double>(cells_[index]);
+    };
+    if (!HasIgnoredColumns() || line.empty() || !SplitAtDelimiter(line).ok() ||
+        !std::ranges::all_of(std::span(header_.cell_indices).first(columns_.size()), is_number)) {
+      return OkStatus();
+    }
+    return MakeError(kInvalid,
+                     "the line may be a comment, or a row whose ignored first cell starts like "
+                     "one; delete the line or the first column");
+  }
+
   bool HasNamedIdColumns() const { return header_.is_named[0] && header_.is_named[1]; }
 
   bool HasIgnoredColumns() const { return header_.cell_count > columns_.size(); }
@@ -225,9 +233,10 @@ class TableParser {
     delimiter_ = FindDelimiter(header_line);
     ASSIGN_OR_RETURN(record_, SplitRecord(std::string(header_line), delimiter_));
     max_cell_count_ = record_.size();
-    may_have_unnamed_index_ =
-        delimiter_ == ' ' && header_line.starts_with(' ') && !header_line.contains("  ");
-    return OkStatus();
+    may_have_unnamed_index_ = delimiter_ == ' ' && header_line.starts_with(' ');
+    // A sort puts such rows directly above the header.
+    const Status status = CheckCommentIsNoRow(last_leading_comment_);
+    return status.ok() ? status : AddContext(status, "above this header");
   }
 
   // An ignored cell may be empty or have any text, so SplitCells would shift the cells after it.
@@ -354,6 +363,7 @@ class TableParser {
   bool may_have_unnamed_index_ = false;
   size_t max_cell_count_ = 0;        // Includes the header's trailing empty cells.
   std::vector<std::string> record_;  // Owns the text of cells_.
+  std::string last_leading_comment_;
   bool starts_with_indices_ = false;
   IdPrecisionChecker id_precision_checker_;
   std::optional<TableHeader> comment_header_;

@@ -255,12 +255,17 @@ TEST_F(ImporterTest, RowThatStartsLikeACommentIsRefused) {
   for (const char* row : {"\"#ff0000\",0,2,0.5\n", "#ff0000,0,2,0.5\n"}) {
     EXPECT_THAT(ImportFiles({start + row}), HasSubstr("line 3: the line may be a comment")) << row;
   }
+  EXPECT_THAT(ImportFiles({"#ff0000,0,2,0.5\n" + start}), HasSubstr("above this header"));
+  EXPECT_THAT(ImportFiles({"color source target weight note\nred 0 1 0.5 a\n#f00 0 2 0.5 \n"}),
+              HasSubstr("may be a comment"));
   EXPECT_EQ(ImportFiles({start + "# a comment\n\"#note\",,,\n"}), "");
   EXPECT_EQ(ImportFiles({"source,target,weight,color\n0,1,0.5,red\n#0,2,0.5,red\n"}), "");
 }
 
 TEST_F(ImporterTest, UnnamedIndexBeforeASpaceIsRefused) {
   EXPECT_THAT(ImportFiles({" source target weight note\n0 21 30 0.5 \n"}),
+              HasSubstr("may be an unnamed index"));
+  EXPECT_THAT(ImportFiles({"   source  target  weight note\n0      21      30     0.5     \n"}),
               HasSubstr("may be an unnamed index"));
   EXPECT_EQ(ImportFiles({" source target weight note\n 21 30 0.5 a\n"}), "");
 }
