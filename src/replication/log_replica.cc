@@ -512,7 +512,7 @@ void LogReplica::ReadBlocks(const wire::LogRead& read,
     wire::LogReadReply reply = blocks.ok() ? std::move(*blocks) : wire::LogReadReply();
     reply.mutable_error()->assign(GetMessage(blocks.status()));
     if (limit) reply.set_retention_bytes(*limit);
-    if (version) reply.set_durable_version(version->value());
+    if (version && !reply.has_durable_version()) reply.set_durable_version(version->value());
     return reply;
   };
   runtime::RunJobWithResult(

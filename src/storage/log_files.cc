@@ -242,7 +242,9 @@ StatusOr<LogFileSummaries> LogFiles::PrepareRead(const wire::LogRead& read) {
   for (const LogFileSummaries* files : {&retained_.files(), &std::as_const(files_)}) {
     for (auto file = files->lower_bound(read.cursor().file_number()); file != files->end();
          ++file) {
-      if (file->second.IsNeededBy(read)) needed_files.insert(*file);
+      if (file->second.IsNeededBy(read) || unreadable_offsets_.contains(file->second.name)) {
+        needed_files.insert(*file);
+      }
       if (needed_files.size() > kMaxFilesPerLogRead &&
           needed_files.extract(std::prev(needed_files.end())).key() == file->first) {
         break;

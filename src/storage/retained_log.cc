@@ -144,6 +144,7 @@ StatusOr<wire::LogReadReply> ReadLogBlocks(runtime::Directory& directory,
       if (byte_count >= kTargetReadBytes) return reply;
       StatusOr<Block> block = ReadBlock(directory, file.name, cursor.offset());
       if (!block.ok() && !absl::IsDataLoss(block.status())) return block.status();
+      if (IsBlockReadError(block.status())) reply.set_durable_version(0);
       ASSIGN_OR_RETURN(const uint64_t next_offset,
                        block.ok()
                            ? block->next_offset

@@ -73,6 +73,26 @@ TEST(UnreadableSectorTest, TrimKeepsALogFileWithAnUnreadableBlock) {
   EXPECT_EQ(LogFiles(directory).Open().value().records.size(), 1);
 }
 
+TEST(UnreadableSectorTest, LogReadIncludesAFileThatWasUnreadableAtTheStart) {
+  BadSectorDirectory directory;
+  wire::Record record;
+  record.set_version(10);
+  const LogBlock block{BlockType::kRecord, Version(10), record.SerializeAsString()};
+  ASSERT_TRUE(LogFiles(directory).Append({&block, 1}).ok());
+  wire::LogRead read;
+  read.add_versions()->set_last(10);
+
+  directory.bad_offset = 0;
+  LogFiles files(directory);
+  ASSERT_TRUE(files.Open().ok());
+  const LogFileSummaries needed_files = files.PrepareRead(read).value();
+  EXPECT_TRUE(files.ReadBlocks(needed_files, read).value().has_durable_version());
+  directory.bad_offset.reset();
+  const wire::LogReadReply reply = files.ReadBlocks(needed_files, read).value();
+  EXPECT_FALSE(reply.has_durable_version());
+  EXPECT_EQ(reply.records_size(), 1);
+}
+
 TEST(UnreadableSectorTest, CheckpointIsNotOfferedAndNotDeleted) {
   BadSectorDirectory directory;
   ASSERT_TRUE(CheckpointFileWriter(directory, {}, 1).AppendChunk("chunk", true).ok());

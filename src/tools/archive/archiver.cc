@@ -129,7 +129,7 @@ class Archiver {
       return MakeError(
           StatusCode::kUnavailable,
           "the controllers still retain {} MB, because one that may have missing steps did not "
-          "answer, or the change was not confirmed; run the command again",
+          "answer or cannot read its log, or the change was not confirmed; run the command again",
           *retention_megabytes_);
     }
     // After a stop during the search, the next run finds the missing steps or reports them again.

@@ -6,6 +6,8 @@
 namespace neurocut::tools {
 namespace {
 
+constexpr Duration kRereadInterval = 5s;  // An I/O error may be transient.
+
 Status MakeForkError(uint64_t version) {
   return MakeError(StatusCode::kDataLoss,
                    "the cluster's history does not continue the archive's version {}, so it has "
@@ -53,6 +55,9 @@ StatusOr<LogCopier::Outcome> LogCopier::CopySteps(uint32_t controller_index,
     return MakeForkError(newest_record_.version());
   }
   Source& source = sources_[controller_index];
+  if (BootClock::now() >= source.reread_time) {
+    source = {.searched_version = source.searched_version};
+  }
   wire::LogRead read;
   read.set_controller_index(controller_index);
   if (ListMissingSteps(source, current_version).empty()) return Outcome{read_log_(read).status()};
@@ -75,8 +80,13 @@ StatusOr<LogCopier::Outcome> LogCopier::CopySteps(uint32_t controller_index,
     for (archive::Step& step : source.assembler.TakeSteps(archive_.index)) {
       RETURN_IF_ERROR(AppendStep(std::move(step)));
     }
+    source.may_have_skipped_blocks |= reply->has_durable_version() && reply->durable_version() == 0;
     if (!reply->is_at_end()) continue;
-    source.searched_version = std::max(source.searched_version, reply->durable_version());
+    if (source.may_have_skipped_blocks) {
+      source.reread_time = std::min(source.reread_time, BootClock::now() + kRereadInterval);
+    } else {
+      source.searched_version = std::max(source.searched_version, reply->durable_version());
+    }
     break;
   }
   return Outcome();

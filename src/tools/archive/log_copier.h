@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "base/time.h"
 #include "tools/archive/archive.h"
 #include "tools/archive/step_assembler.h"
 #include "tools/archive/step_files.h"
@@ -43,6 +44,8 @@ class LogCopier {
     wire::LogCursor cursor;
     StepAssembler assembler;
     uint64_t searched_version = 0;
+    bool may_have_skipped_blocks = false;  // Before `cursor`. Freezes `searched_version`.
+    TimePoint reread_time = kDistantFuture;
   };
 
   VersionRanges ListMissingSteps(const Source& source, uint64_t last_version) const;
