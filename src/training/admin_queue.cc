@@ -49,6 +49,13 @@ Version AdminQueue::GetOldestRecentVersion(Version head_version) const {
   return oldest == recent_commits_.end() ? head_version.GetNext() : oldest->second;
 }
 
+bool AdminQueue::NeedsRecentVersion(Version head_version) const {
+  return GetOldestRecentVersion(head_version) > head_version &&
+         std::ranges::any_of(entries_, [](const Entry& entry) {
+           return entry.request.kind() != wire::AdminRequest::READ_STATE;
+         });
+}
+
 std::string AdminQueue::DescribeStaleVersion(std::optional<Version> version,
                                              Version head_version) const {
   if (!version || *version < GetOldestRecentVersion(head_version) || *version > head_version) {

@@ -51,6 +51,8 @@ class AdminQueue {
   bool IsAwaited(const Entry& entry) const;
   // Until then, an action keeps its progress while its sender resends it.
   bool IsAbandoned(const Entry& entry) const;
+  // Whether an action waits that cannot start before a new commit, because no version is recent.
+  bool NeedsRecentVersion(Version head_version) const;
   // Requests with one request_id but different contents have separate entries. Returns nullptr if
   // `request` has none.
   Entry* FindEntry(const wire::AdminRequest& request);

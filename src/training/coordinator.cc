@@ -360,13 +360,14 @@ TimePoint Coordinator::AdvanceStep() {
   if (step_.empty()) {
     if (log_.applied_batch_table().version() != Version(head_->version())) return kDistantFuture;
     if (const std::optional<TimePoint> deadline = AdvanceAdminAction()) return *deadline;
-    if (head_->is_log_full() &&
-        peers_.GetMajorityLogSpace() == wire::Heartbeat::FILLED_BY_RETENTION) {
+    const bool is_log_restricted =
+        head_->is_log_full() && !admin_.requests().NeedsRecentVersion(Version(head_->version()));
+    if (is_log_restricted && peers_.GetMajorityLogSpace() == wire::Heartbeat::FILLED_BY_RETENTION) {
       return kDistantFuture;
     }
     // The remaining space is for the records that permit a trim: those of checkpoints, and enough
     // after each new fallback that the newest segments expire.
-    if (head_->is_log_full() && peers_.GetMajorityLogSpace() == wire::Heartbeat::EXHAUSTED &&
+    if (is_log_restricted && peers_.GetMajorityLogSpace() == wire::Heartbeat::EXHAUSTED &&
         !checkpoints_.has_uncommitted_checkpoint() &&
         head_->version() - head_->previous_checkpoint().version() >= kExhaustedLogVersionCount) {
       return kDistantFuture;

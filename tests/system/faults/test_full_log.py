@@ -87,8 +87,13 @@ def test_lower_retention_limit_frees_a_full_disk(create_scenario, tmp_path):
         assert not retained_path.exists()
 
 
-@pytest.mark.parametrize("restarts_nodes", [False, True])
-def test_retained_log_leaves_space_to_lower_its_limit(create_scenario, tmp_path, restarts_nodes):
+# After 10 s, no version is recent enough to be an admin action's seen_version.
+@pytest.mark.parametrize(
+    ("restarts_nodes", "stop_duration_ms"), [(False, 3000), (True, 3000), (False, 11_000)]
+)
+def test_retained_log_leaves_space_to_lower_its_limit(
+    create_scenario, tmp_path, restarts_nodes, stop_duration_ms
+):
     scenario = create_scenario(
         model_text=PAYMENT_MODEL, partitions=1, replicas=1, gateways=1, checkpoint_interval_ms=500
     )
@@ -106,7 +111,9 @@ def test_retained_log_leaves_space_to_lower_its_limit(create_scenario, tmp_path,
         )
         with path.open("ab") as retained_file:
             retained_file.write(bytes(shutil.disk_usage(directory).free - 2_000_000))
-    wait_until(lambda: gateway.get_status()["version_age_ms"] > 3000, "the log stops growing")
+    wait_until(
+        lambda: gateway.get_status()["version_age_ms"] > stop_duration_ms, "the log stops growing"
+    )
     response = gateway.send_request("/v1/train", make_batch(1))
     assert response.status_code == 429
     assert "--retain-mb" in response.text
