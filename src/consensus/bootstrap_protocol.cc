@@ -26,6 +26,8 @@ constexpr Duration kPromiseTimeout = 1s;
 constexpr Duration kMinHostTimeout = 2s;
 // How long a voter waits for one with a lower index to notice the same rejoining controller.
 constexpr Duration kReconfigurationDelay = 1s;
+// While a cold start waits, a damaged disk is read again, because a read error may be transient.
+constexpr Duration kRereadInterval = 2 * kBareMajorityDelay;  // A read restarts that delay.
 
 bool IsPresent(const gate::Report* report) { return report != nullptr; }
 
@@ -103,6 +105,7 @@ TimePoint BootstrapProtocol::Advance(TimePoint now) {
   report_.set_is_backing_off(now < backoff_end_time_);
   if (!is_host_busy_ && busy_start_time_) {
     last_busy_duration_ = now - *std::exchange(busy_start_time_, std::nullopt);
+    reread_time_ = now + kRereadInterval;
   }
   report_.set_can_propose(CanColdStart(now) && !report_.is_backing_off() && !IsHostHung(now));
   report_.set_can_reconfigure(
@@ -119,9 +122,12 @@ TimePoint BootstrapProtocol::Advance(TimePoint now) {
   for (const gate::Report* report : reports) {
     if (report) highest_ballot = std::max(highest_ballot, report->disk().promised_ballot());
   }
+  const bool is_reread_due = report_.disk().is_damaged() &&
+                             promised_ballot() > generation_.number() && now >= reread_time_;
   if (is_host_busy_ || now < stop_retry_time_) {
     outage_start_time_.reset();
-  } else if (report_.phase() == gate::STOPPING || highest_ballot > promised_ballot()) {
+  } else if (report_.phase() == gate::STOPPING || highest_ballot > promised_ballot() ||
+             is_reread_due) {
     StopMember(highest_ballot);
   } else if (proposed_ballot_ == promised_ballot() && proposed_ballot_ > generation_.number()) {
     CreateGenerationIfPromised(reports, now);

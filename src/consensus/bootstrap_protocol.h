@@ -125,6 +125,7 @@ class BootstrapProtocol {
   TimePoint proposal_time_;
   std::optional<TimePoint> outage_start_time_;
 
+  TimePoint reread_time_ = kDistantPast;  // Of a damaged disk.
   TimePoint stop_retry_time_ = kDistantPast;
   TimePoint backoff_end_time_ = kDistantPast;
   Duration backoff_{};

@@ -1,6 +1,8 @@
 """etcd's files are damaged while the cluster is stopped, and the training logs are intact."""
 
+import os
 import shutil
+import time
 
 import pytest
 from harness.fault_cluster import FaultCluster
@@ -80,3 +82,23 @@ def test_logs_restore_etcd_when_every_copy_is_damaged(create_scenario, damage_fi
     assert cluster.get_gateway().get_model_state() == expected_state
     assert cluster.count_log_lines(RESTORE_MESSAGE) > 0
     cluster.get_gateway().train_batch(make_batch(10))
+
+
+def invert_wal_bytes(etcd_directory):
+    [path] = etcd_directory.glob("member-*/member/wal/*.wal")
+    with path.open("r+b") as wal_file:
+        content = os.pread(wal_file.fileno(), 32, 200)
+        os.pwrite(wal_file.fileno(), bytes(byte ^ 0xFF for byte in content), 200)
+
+
+def test_cold_start_after_transient_damage_of_every_copy(create_scenario):
+    cluster, expected_state, directories = train_and_stop(create_scenario)
+    for directory in directories:
+        invert_wal_bytes(directory)
+    cluster.start_nodes(*cluster.nodes)
+    cluster.wait_for_log_line("3 reachable, 3 damaged")
+    time.sleep(3)  # The proposal of the cold start causes one more read.
+    for directory in directories:
+        invert_wal_bytes(directory)
+    cluster.wait_until_healthy()
+    assert cluster.get_gateway().get_model_state() == expected_state
