@@ -16,6 +16,11 @@ constexpr uint64_t kSkippedEpochCount = 1000;
 // An accepted loss starts at the next multiple, which no epoch of the lost commits has reached.
 constexpr uint64_t kEpochsPerLoss = 1'000'000;
 
+bool IsLaterInSameHistory(Epoch node_epoch, Epoch epoch) {
+  return node_epoch > epoch &&
+         node_epoch.value() / kEpochsPerLoss == epoch.value() / kEpochsPerLoss;
+}
+
 }  // namespace
 
 Election::Election(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
@@ -142,6 +147,8 @@ bool Election::HasPreVoteMajority() const {
 
 TimePoint Election::Advance() {
   const TimePoint now = environment_.GetTime();
+  // A coordinator that the servers ignore commits nothing, so only an election raises the epoch.
+  if (!operation_ && IsLaterInSameHistory(node_epoch_, locator_.epoch())) is_coordinator_ = false;
   if (is_coordinator_) ResignIfPoorlyConnected();
   if (!is_coordinator_ && !HasPreVoteMajority()) last_failed_pre_vote_time_ = now;
   // Waiting for a majority's heartbeats makes known_version cover every published record.
@@ -269,8 +276,7 @@ void Election::FinishOperation(const runtime::RegisterValue& value) {
   const bool is_new_epoch = ObserveEpoch(epoch, NodeId(decision.coordinator()));
   if (AcceptLossIfRequested(record)) return;
   // Only controllers on other data directories can have announced an epoch that the register lacks.
-  if (operation.node_epoch > epoch &&
-      operation.node_epoch.value() / kEpochsPerLoss == epoch.value() / kEpochsPerLoss) {
+  if (IsLaterInSameHistory(operation.node_epoch, epoch)) {
     return WriteWithoutClaim(record, operation.node_epoch);
   }
 

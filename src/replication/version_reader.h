@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -46,7 +47,7 @@ class VersionReader {
 
   void HandleCommitNotice(wire::Record record);
   void HandleReply(NodeId controller, wire::VersionReply& reply);
-  void set_known_epoch(Epoch epoch) { known_epoch_ = epoch; }
+  void RaiseKnownEpoch(Epoch epoch) { known_epoch_ = std::max(known_epoch_, epoch); }
   // Later reads carry `failures` to the controllers.
   void set_failures(wire::FailureReport failures) { failures_ = std::move(failures); }
   // The next read that goes to every controller carries `traffic`.

@@ -58,8 +58,14 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
 }
 
 void GatewayNode::ObserveHint(const wire::CoordinatorHint& hint) {
+  // Controllers on other data directories may have elected another coordinator for the same epoch.
+  // Reporting the next epoch causes an election.
+  if (hint.epoch() != 0 && Epoch(hint.epoch()) == locator_.epoch() &&
+      NodeId(hint.coordinator()) != locator_.coordinator()) {
+    versions_.RaiseKnownEpoch(locator_.epoch().GetNext());
+  }
   if (!locator_.Observe(hint)) return;
-  versions_.set_known_epoch(locator_.epoch());
+  versions_.RaiseKnownEpoch(locator_.epoch());
   UpdateRelay();
   batches_.ResubmitAll();
 }

@@ -178,6 +178,40 @@ TEST(RelayTest, GatewayThatReachesOnlyOtherControllersTrains) {
   });
 }
 
+// The parameter is the lead of the nodes' epoch over the coordinator's.
+class ForeignEpochTest : public testing::TestWithParam<uint64_t> {};
+
+// The hint stands for one from controllers that ran on other data directories.
+TEST_P(ForeignEpochTest, ReportAfterTheElectionCausesAnotherElection) {
+  RunScenario({.gateway_count = 1}, [](Simulation& run) {
+    const runtime::Topology& topology = run.cluster.topology();
+    wire::CoordinatorHint hint;
+    hint.set_epoch(GetEpoch(run) + GetParam());
+    hint.set_coordinator(GetSuccessor(run).value());
+    std::set<NodeId> uninformed_nodes;
+    for (const NodeId node : run.cluster.ListNodes()) {
+      if (topology.GetRole(node) == runtime::Role::kController) continue;
+      run.cluster.Kill(node, Crash::kProcess, 5s);
+      uninformed_nodes.insert(node);
+    }
+    const auto inform_started_nodes = [&] {
+      std::erase_if(uninformed_nodes, [&](NodeId node) {
+        if (!run.cluster.IsUp(node)) return false;
+        wire::Envelope message;
+        *message.mutable_coordinator_hint() = hint;
+        run.cluster.Deliver(NodeId(hint.coordinator()), node, message);
+        return true;
+      });
+      return uninformed_nodes.empty();
+    };
+    ASSERT_TRUE(run.scheduler.RunUntil(inform_started_nodes, 10s));
+    run.scheduler.RunFor(5s);
+    EXPECT_GT(GetEpoch(run), hint.epoch());
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(EpochLeads, ForeignEpochTest, testing::Values(0, 1000));
+
 INSTANTIATE_TEST_SUITE_P(ControllerCounts, ElectionTest, testing::Values(3, 5));
 
 }  // namespace
