@@ -243,7 +243,8 @@ void LogReplica::CheckUnreadableBlocksIfDue() {
   next_block_check_time_ = environment_.GetTime() + kBlockCheckInterval;
   const std::optional<Version> version =
       std::min(durable_version_, std::optional(applied_batch_table_.version()));
-  if (std::exchange(last_complete_version_, version) != version ||
+  // A write that stalls is no sign of a missing block.
+  if (std::exchange(last_complete_version_, version) != version || is_writing_ ||
       (!records_.empty() && version >= records_.rbegin()->first)) {
     return;
   }
