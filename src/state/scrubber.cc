@@ -97,8 +97,10 @@ TimePoint Scrubber::Advance() {
                   "a pass, a step or a snapshot read memory that does not match its checksum"));
     return kDistantFuture;
   }
-  const bool is_awaited = GetScrubbedStateVersion() < awaited_version_ &&
-                          awaited_version_ <= replica_.newest()->version();
+  // A replica outside the view may never reach awaited_version_, and one whole scan clears it.
+  const bool is_awaited =
+      GetScrubbedStateVersion() < awaited_version_ &&
+      (awaited_version_ <= replica_.newest()->version() || (!may_train_ && HasUncheckedTraining()));
   if (!requested_check_ && !is_awaited && now < progress_->next_slice_time) {
     return progress_->next_slice_time;
   }

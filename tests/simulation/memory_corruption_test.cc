@@ -401,6 +401,26 @@ TEST(MemoryCorruptionTest, RollbackWaitsForTheScanOfItsSnapshot) {
   }
 }
 
+// A paced scan of this model starts once a second.
+TEST(MemoryCorruptionTest, AwaitedScanIsNotPacedOutsideTheView) {
+  for (const Duration start_time : {3000ms, 3250ms, 3500ms, 3750ms}) {
+    UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .replica_count = 1});
+    run.scheduler.RunFor(start_time);
+    run.TrainBatches(3);
+    const uint64_t version = run.cluster.decision().record().state().version();
+    bool has_scanned = false;
+    run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+      if (message.has_desired_state()) {
+        message.mutable_desired_state()->set_is_in_view(false);
+        message.mutable_desired_state()->set_awaited_scrub_version(version + 1);
+      }
+      has_scanned |= message.server_status().scrubbed_state_version() >= version;
+      return true;
+    });
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return has_scanned; }, 400ms)) << start_time / 1ms;
+  }
+}
+
 TEST(MemoryCorruptionTest, RollbackIsRefusedOnlyForASnapshotOfAWrongVersion) {
   UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1});
   std::map<uint64_t, model::Digest> intact_digests;  // By snapshot version.
@@ -604,20 +624,31 @@ TEST(MemoryCorruptionTest, RestartedServerReplacesItsCorruptCheckpoint) {
   ExpectRecoveryWithoutDisk(run, NodeId(1));
 }
 
-TEST(MemoryCorruptionTest, IdleRestartNeedsNoSpaceForACheckpoint) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .replica_count = 2});
+// Fills the disk of `server` before the restart.
+size_t CountWriteErrorsAfterIdleRestart(UncheckedRun& run, NodeId server, Duration downtime) {
   run.scheduler.RunFor(3s);
   run.TrainBatches(10);
   run.scheduler.RunFor(15s);
-  run.cluster.GetMachine(NodeId(0)).disk.set_full(true);
+  run.cluster.GetMachine(server).disk.set_full(true);
   run.scheduler.RunFor(5s);
   constexpr std::string_view kWriteErrorMessage = "cannot write a checkpoint";
   EXPECT_EQ(run.log.CountLines(kWriteErrorMessage), 0);
-  run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
+  run.cluster.Kill(server, Crash::kProcess, downtime);
   run.scheduler.RunFor(10s);
-  EXPECT_EQ(run.log.CountLines(kWriteErrorMessage), 0);
-  EXPECT_TRUE(runtime::ServerSet(run.cluster.decision().record().view()).Contains(NodeId(0)));
   EXPECT_EQ(run.scheduler.failure(), "");
+  return run.log.CountLines(kWriteErrorMessage);
+}
+
+TEST(MemoryCorruptionTest, IdleRestartNeedsNoSpaceForACheckpoint) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .replica_count = 2});
+  EXPECT_EQ(CountWriteErrorsAfterIdleRestart(run, NodeId(0), 100ms), 0);
+  EXPECT_TRUE(runtime::ServerSet(run.cluster.decision().record().view()).Contains(NodeId(0)));
+}
+
+// Open bug: journal/bug-idle-restart-needs-checkpoint-space.md. Invert the test once it is fixed.
+TEST(KnownIssueTest, IdleRestartOfARemoteReplicaNeedsSpaceForACheckpoint) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 3, .replica_count = 1});
+  EXPECT_GT(CountWriteErrorsAfterIdleRestart(run, NodeId(1), 6s), 0);
 }
 
 // The parameter is the server that loses its disk.
