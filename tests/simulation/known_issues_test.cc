@@ -50,6 +50,33 @@ TEST(OverflowModeTest, CommitsEverySecondUnderHeavyTraining) {
   }
 }
 
+// journal/bug-isolated-server-stops-checkpoints.md
+TEST(KnownIssueTest, ViewOfOneIsolatedServerCompletesNoCheckpoint) {
+  ExpectKnownViolation(
+      7,
+      [](uint64_t seed) {
+        bool is_violated = false;
+        RunSeed(seed, {.partition_count = 1, .replica_count = 3, .checkpoint_interval = 1s},
+                [&](Simulation& run) {
+                  run.scheduler.RunFor(3s);
+                  const NodeId server(seed % 3);
+                  std::vector<NodeId> peers =
+                      run.cluster.topology().ListGroupMembers(PartitionId(0));
+                  std::erase(peers, server);
+                  run.cluster.network().AddCut({server}, peers, CutKind::kReset, 1min);
+                  run.cluster.network().AddCut(peers, {server}, CutKind::kReset, 1min);
+                  run.scheduler.RunFor(5s);
+                  const wire::Record old_record = run.cluster.decision().record();
+                  run.scheduler.RunFor(15s);
+                  const wire::Record& record = run.cluster.decision().record();
+                  is_violated = record.state() != old_record.state() &&
+                                record.checkpoint().version() == old_record.checkpoint().version();
+                });
+        return is_violated;
+      },
+      /*seed_count=*/20);
+}
+
 // Without a fault, AddHeavyTrainingLoad gets a few scores refused in some seeds.
 constexpr uint64_t kMaxRefusedScoreCount = 20;
 

@@ -32,6 +32,17 @@ class BatchQueueTest : public testing::Test {
     return queue_.waiting_row_count();
   }
 
+  void SubmitSingleRowBatches(uint64_t batch_count, uint64_t max_waiting_size) {
+    wire::Submissions submissions;
+    for (uint64_t sequence = 0; sequence < batch_count; ++sequence) {
+      wire::Batch& batch = AddBatch(submissions);
+      batch.set_producer_id("producer");
+      batch.set_sequence(sequence);
+      batch.set_row_count(1);
+    }
+    queue_.Submit(NodeId(), submissions, max_waiting_size);
+  }
+
   FakeEnvironment environment_{runtime::Topology(), NodeId()};
   replication::AppliedBatchTable applied_batch_table_{Version()};
   const dataflow::WorkEstimator estimator_{environment_.tuning()};
@@ -49,14 +60,7 @@ TEST_F(BatchQueueTest, OnlyABurstMayExceedMaxWaitingRows) {
 }
 
 TEST_F(BatchQueueTest, RecordOfAStepWithASegmentForEachBatchFitsTheRegister) {
-  wire::Submissions submissions;
-  for (uint64_t sequence = 0; sequence < 70'000; ++sequence) {
-    wire::Batch& batch = AddBatch(submissions);
-    batch.set_producer_id("producer");
-    batch.set_sequence(sequence);
-    batch.set_row_count(1);
-  }
-  queue_.Submit(NodeId(), submissions, model::kMaxRowsPerStep);
+  SubmitSingleRowBatches(70'000, model::kMaxRowsPerStep);
   wire::Record record;
   for (size_t count = queue_.TakeBatches(model::kMaxRowsPerStep).size(); count != 0; --count) {
     wire::SegmentReference& reference = *record.add_segments();
@@ -67,6 +71,12 @@ TEST_F(BatchQueueTest, RecordOfAStepWithASegmentForEachBatchFitsTheRegister) {
   EXPECT_GT(record.segments_size(), 0);
   // The rest is for the thresholds and rates of the deepest model.
   EXPECT_LT(record.ByteSizeLong(), consensus::RegisterClient::kMaxValueBytes * 3 / 4);
+}
+
+// Open bug: journal/bug-backlog-causes-takeovers.md. Invert the test once it is fixed.
+TEST_F(BatchQueueTest, KnownIssueOnlyRowsBoundTheBatchCountOfOneEvent) {
+  SubmitSingleRowBatches(50'000, /*max_waiting_size=*/200'000);
+  EXPECT_EQ(queue_.waiting_row_count(), 50'000);
 }
 
 TEST_F(BatchQueueTest, SecondProducerEntersAFullQueueNearItsFront) {
