@@ -4,7 +4,7 @@
 
 **Cause.** `fmt::print` throws if a write fails.
 
-**Fix.** The notes of `train`, `score`, `draft` and `import`, and every command's final error, ignore a failed write. Other commands' notes still use `fmt::print`.
+**Fix.** Every command's notes and errors ignore a failed write.
 
 **Test.** `test_file_commands_finish_if_standard_error_is_full`.
 

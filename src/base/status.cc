@@ -3,6 +3,8 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/notes.h"
+
 namespace neurocut {
 
 Status AddContext(const Status& status, std::string_view context) {
@@ -14,7 +16,7 @@ Status AddContext(const Status& status, std::string_view context) {
 }
 
 void AbortOnFailedCheck(const char* condition, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: internal check failed: {}\n", file, line, condition);
+  PrintNote(fmt::format("{}:{}: internal check failed: {}", file, line, condition));
   std::abort();
 }
 

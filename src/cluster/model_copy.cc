@@ -1,5 +1,6 @@
 #include "cluster/model_copy.h"
 
+#include "base/notes.h"
 #include "cluster/files.h"
 #include "model/directory/applied_batch_table_file.h"
 #include "model/directory/destination_file.h"
@@ -31,11 +32,13 @@ StatusOr<plan::Assignment> ChooseAssignment(const fs::path& model, const model::
     return plan::ReadAssignment(path, network.settings().neuron_count(), layers.partition_count);
   }
   if (layers.partition_count == 1) return plan::PartitionNetwork(network, layers, options, threads);
-  fmt::print(stderr, "Partitioning the network, because {} does not exist.\n", path.string());
+  PrintNote(fmt::format("Partitioning the network, because {} does not exist.", path.string()));
   ASSIGN_OR_RETURN(plan::Assignment assignment,
                    plan::PartitionNetwork(network, layers, options, threads));
   ASSIGN_OR_RETURN(const auto quality, plan::MeasureAssignment(network, assignment, {}, threads));
-  fmt::print(stderr, "{} partitions: {}", layers.partition_count, plan::FormatQuality(quality));
+  std::fputs(fmt::format("{} partitions: {}", layers.partition_count, plan::FormatQuality(quality))
+                 .c_str(),
+             stderr);
   return assignment;
 }
 

@@ -12,6 +12,7 @@
 
 #include "api/http_server.h"
 #include "base/allocator.h"
+#include "base/notes.h"
 #include "base/thread_pool.h"
 #include "cluster/cluster_file.h"
 #include "cluster/credential_files.h"
@@ -131,7 +132,7 @@ Status RecordIfReplaced(Status result, const fs::path& data_directory,
                         const transport::ReplacementCounts& counts) {
   if (!transport::IsReplacedError(result)) return result;
   if (const Status status = StoreReplacementCounts(data_directory, counts); !status.ok()) {
-    fmt::print(stderr, "{}\n", GetMessage(status));
+    PrintNote(GetMessage(status));
   }
   return result;
 }
@@ -300,14 +301,15 @@ Status RunRole(const NodeContext& context, std::optional<wire::AcceptedLoss>& re
 
 // The node's files tolerate SIGKILL at any moment, and so this exit too.
 void ExitWithRunningJob(const Status& result) {
-  fmt::print(stderr, "neurocut node: exiting although a disk or compute job is still running{}{}\n",
-             result.ok() ? "" : ", after this error: ", GetMessage(result));
+  PrintNote(
+      fmt::format("neurocut node: exiting although a disk or compute job is still running{}{}",
+                  result.ok() ? "" : ", after this error: ", GetMessage(result)));
   std::_Exit(GetExitStatus(result));
 }
 
 // The stopped loop handles no signals, so they get their default action until it has restarted.
 void AwaitJobBeforeRestart() {
-  fmt::print(stderr, "neurocut node: the restart waits, because a disk job is still running\n");
+  PrintNote("neurocut node: the restart waits, because a disk job is still running");
   std::signal(SIGTERM, SIG_DFL);
   std::signal(SIGINT, SIG_DFL);
 }

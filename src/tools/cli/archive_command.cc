@@ -4,6 +4,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/notes.h"
 #include "roles/directory_lock.h"
 #include "tools/archive/archive.h"
 #include "tools/archive/archiver.h"
@@ -35,7 +36,7 @@ Status CheckArchive(const std::string& path) {
   ASSIGN_OR_RETURN(Archive archive, Archive::Open(path));
   const uint64_t newest_version = archive.GetNewestVersion();
   const std::vector<Status> errors = archive.ExcludeDamage();
-  for (const Status& error : errors) fmt::print(stderr, "{}\n", GetMessage(error));
+  for (const Status& error : errors) PrintNote(GetMessage(error));
   RETURN_IF_ERROR(WriteOutput(archive.DescribeVersions(newest_version) + "\n"));
   if (errors.empty()) return OkStatus();
   return MakeError(StatusCode::kDataLoss, "{} of the files and snapshots in {} cannot be read",
@@ -57,13 +58,12 @@ Status RunArchive(const ArchiveCommandOptions& options) {
   if (options.is_following) {
     for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, HandleStopSignal);
   }
-  const ArchiverOptions archiver_options{
-      .path = options.path,
-      .retention_megabytes = options.retention_megabytes,
-      .snapshot_row_count = options.snapshot_row_count,
-      .is_following = options.is_following,
-      .is_stop_requested = [] { return has_stop_signal.load(); },
-      .on_note = [](const std::string& note) { fmt::print(stderr, "{}\n", note); }};
+  const ArchiverOptions archiver_options{.path = options.path,
+                                         .retention_megabytes = options.retention_megabytes,
+                                         .snapshot_row_count = options.snapshot_row_count,
+                                         .is_following = options.is_following,
+                                         .is_stop_requested = [] { return has_stop_signal.load(); },
+                                         .on_note = PrintNote};
   ASSIGN_OR_RETURN(const ArchiverResult result, UpdateArchive(endpoints, archiver_options));
   RETURN_IF_ERROR(WriteOutput(result.description + "\n"));
   return result.has_new_gap ? absl::DataLossError("the archive has a new gap") : OkStatus();

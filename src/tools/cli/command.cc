@@ -3,8 +3,8 @@
 #include <cstdio>
 #include <cstring>
 
+#include "base/notes.h"
 #include "roles/run_node.h"
-#include "tools/cli/notes.h"
 
 namespace neurocut::tools {
 

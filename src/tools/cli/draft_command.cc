@@ -2,9 +2,9 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/notes.h"
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
-#include "tools/cli/notes.h"
 #include "tools/inspect/model_draft.h"
 
 namespace neurocut::tools {

@@ -3,9 +3,9 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
+#include "base/notes.h"
 #include "cluster/files.h"
 #include "tools/cli/command.h"
-#include "tools/cli/notes.h"
 #include "tools/import/importer.h"
 #include "tools/import/layer_file_order.h"
 

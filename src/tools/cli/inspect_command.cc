@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <numeric>
 
+#include "base/notes.h"
 #include "base/thread_pool.h"
 #include "cluster/cluster_config.h"
 #include "cluster/hosts_file.h"
@@ -79,7 +80,7 @@ Status RunInspect(InspectOptions options) {
   std::optional<SampleActivity> activity;
   if (!options.sample.path.empty()) {
     options.sample.thread_count = CountAvailableCores();
-    options.sample.on_note = [](const std::string& note) { fmt::print(stderr, "{}\n", note); };
+    options.sample.on_note = PrintNote;
     ASSIGN_OR_RETURN(activity, MeasureActivity(*network, options.sample));
   }
   const plan::ModelProfile model = plan::ProfileNetwork(*network);

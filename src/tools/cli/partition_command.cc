@@ -4,6 +4,7 @@
 #include <chrono>
 #include <memory>
 
+#include "base/notes.h"
 #include "cluster/files.h"
 #include "model/load_network.h"
 #include "plan/layer_cut.h"
@@ -33,7 +34,7 @@ Status RunPartition(const PartitionArguments& arguments) {
   plan::PartitionOptions options = arguments.options;
   options.report_phase = [start = std::chrono::steady_clock::now()](std::string_view phase) {
     const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
-    fmt::print(stderr, "{:7.1f} s  {}\n", elapsed.count(), phase);
+    PrintNote(fmt::format("{:7.1f} s  {}", elapsed.count(), phase));
   };
   options.report_phase("checking the network");
   ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(arguments.directory));
@@ -43,7 +44,7 @@ Status RunPartition(const PartitionArguments& arguments) {
     options.report_phase("measuring activity");
     SampleOptions sample = arguments.sample;
     sample.thread_count = arguments.thread_count;
-    sample.on_note = [](const std::string& note) { fmt::print(stderr, "{}\n", note); };
+    sample.on_note = PrintNote;
     ASSIGN_OR_RETURN(activity, MeasureNeuronActivity(*network, sample));
   }
   options.activity = activity;

@@ -4,10 +4,10 @@
 
 #include "api/data_metrics.h"
 #include "base/files.h"
+#include "base/notes.h"
 #include "tools/archive/archived_scores.h"
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
-#include "tools/cli/notes.h"
 #include "tools/client/score_file.h"
 #include "tools/client/score_writer.h"
 

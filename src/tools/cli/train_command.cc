@@ -4,10 +4,10 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/notes.h"
 #include "model/rows.h"
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
-#include "tools/cli/notes.h"
 #include "tools/client/train_file.h"
 
 namespace neurocut::tools {
@@ -20,7 +20,7 @@ class ProgressDisplay {
 
   void PrintNote(const std::string& note) {
     EraseBar();
-    tools::PrintNote(note);
+    neurocut::PrintNote(note);
   }
 
   void Update(const TrainSummary& summary) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/notes.h"
 #include "base/time.h"
 #include "model/load_network.h"
 #include "model/toml_reader.h"
@@ -40,9 +41,10 @@ auto CreateProgressPrinter() {
       return;
     }
     const double rate = (replayed_row_count - previous_row_count) / ToSeconds(now - previous_time);
-    fmt::print(stderr, "Replayed {} of {} rows ({}%) at {:.0f} rows/s; about {:.0f} s left\n",
-               replayed_row_count, total_row_count, 100 * replayed_row_count / total_row_count,
-               rate, (total_row_count - replayed_row_count) / rate);
+    PrintNote(fmt::format("Replayed {} of {} rows ({}%) at {:.0f} rows/s; about {:.0f} s left",
+                          replayed_row_count, total_row_count,
+                          100 * replayed_row_count / total_row_count, rate,
+                          (total_row_count - replayed_row_count) / rate));
     previous_time = now;
     previous_row_count = replayed_row_count;
   };

@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "base/notes.h"
 #include "tools/client/blocking_client.h"
 #include "tools/client/json_response.h"
 
@@ -76,7 +77,7 @@ StatusOr<std::string> SendAdminAction(const std::vector<Endpoint>& endpoints,
       return MakeError(StatusCode::kDeadlineExceeded, "{}", GetMessage(body.status()));
     }
     if (std::exchange(last_error, body.status()) != body.status()) {
-      fmt::print(stderr, "Retrying: {}\n", GetMessage(last_error));
+      PrintNote(fmt::format("Retrying: {}", GetMessage(last_error)));
     }
     if (!is_pending && failure_count % endpoints.size() == 0) {
       std::this_thread::sleep_for(kRetryDelay);

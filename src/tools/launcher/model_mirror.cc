@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/notes.h"
 #include "cluster/files.h"
 #include "model/directory/applied_batch_table_file.h"
 #include "model/directory/destination_file.h"
@@ -68,8 +69,8 @@ Status RepairFile(const fs::path& original, const fs::path& mirrored) {
   const fs::path& source = is_original_intact ? original : mirrored;
   const fs::path& destination = is_original_intact ? mirrored : original;
   RETURN_IF_ERROR(CopyFile(source, destination, /*appends_hash=*/false));
-  fmt::print(stderr, "{} was damaged, and is restored from {}.\n", destination.string(),
-             source.string());
+  PrintNote(fmt::format("{} was damaged, and is restored from {}.", destination.string(),
+                        source.string()));
   return OkStatus();
 }
 
@@ -129,8 +130,8 @@ Status WriteModelMirror(const fs::path& model) {
 
 void RepairModel(const fs::path& model, const fs::path& nodes_directory) {
   if (const Status status = RepairOrMirrorModel(model, nodes_directory); !status.ok()) {
-    fmt::print(stderr, "Warning: {} does not have two intact copies: {}\n", model.string(),
-               GetMessage(status));
+    PrintNote(fmt::format("Warning: {} does not have two intact copies: {}", model.string(),
+                          GetMessage(status)));
   }
 }
 
