@@ -386,19 +386,23 @@ Status RollBack(UncheckedRun& run, uint64_t version) {
 
 // The rollback makes its snapshot the fallback, so no later replay could reach the wrong step.
 TEST(MemoryCorruptionTest, RollbackWaitsForTheScanOfItsSnapshot) {
+  bool has_preceded_scan = false;
   for (uint64_t seed = 1; seed <= 24; ++seed) {
     SCOPED_TRACE(seed);
     UncheckedRun run(seed, MakeSmallModel(1), {.partition_count = 1});
     CommitWrongStep(run);
+    const size_t detection_count = run.log.CountLines(kDetectionMessage);
     const model::Digest snapshot_digest = run.reference.GetDigest();
     const uint64_t version = CreateSnapshot(run);
     run.TrainBatches(1);
+    has_preceded_scan |= run.log.CountLines(kDetectionMessage) == detection_count;
     const Status status = RollBack(run, version);
     EXPECT_TRUE(status.ok() || GetMessage(status).contains("corrupt memory")) << status;
     run.scheduler.RunFor(3s);
     EXPECT_EQ(run.cluster.decision().record().digest(),
               status.ok() ? snapshot_digest : run.reference.GetDigest());
   }
+  EXPECT_TRUE(has_preceded_scan) << "no seed requests the rollback before the scan";
 }
 
 // A paced scan of this model starts once a second.
