@@ -5,8 +5,8 @@ Found by a model that fixed [the same for pauses](bug-last-view-member-pause-sto
 - **How it showed.** A timer restarts a group every 1 to 2 s during one long batch. In 12 of 24 simulated runs the batch got 503, and so did its producer for 10 s.
 - **Causes.** A batch that crashes its servers sends no error, so the coordinator inferred it from the crashes alone. And a server that restarts quickly
   answers every ping, so the lost attempt counted as a batch that hangs its passes, even if only one replica had restarted.
-- **Fix.** A restart during an attempt counts as a failure of that server. Before a group's failures count against a batch, no batch starts for as long as the failed attempts
-  took together, and at least 10 s. If the group fails twice meanwhile, the batch only moves to the end of the queue. Otherwise it is refused if the group fails with it again.
+- **Fix.** A restart during an attempt counts as a failure of that server. Before a group's failures count against a batch, it moves to the end of the queue, and no batch starts for as long as the failed attempts
+  took together, and at least 10 s. If the group fails twice meanwhile, its failures do not count. Otherwise the batch is refused if the group fails with it again.
 - **Tests.** `FailingBatchesTest.RestartLoopOfAGroupRefusesNoBatch` passed 40 of 40 runs, and so did `BatchThatCrashesItsServersIsRefused`. `FailureClassifierTest` has each rule.
 - **Failed attempt.** With the interval alone, a crashing batch was never refused: the restarted process, which now survived, was taken for a paused one.
 - **Cost.** A batch that crashes its servers is refused after 22 s instead of 11 s in that test, and crashes them once more. Scores are served in the interval, but other batches wait.

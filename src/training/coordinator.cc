@@ -372,8 +372,13 @@ TimePoint Coordinator::AdvanceStep() {
         head_->version() - head_->previous_checkpoint().version() >= kExhaustedLogVersionCount) {
       return kDistantFuture;
     }
-    const bool starts_batches =
-        failure_classifier_.DecideBatchStart(membership_.view()) && !IsHistoryFull();
+    const bool is_control_interval = !failure_classifier_.DecideBatchStart(membership_.view());
+    if (is_control_interval) {
+      // With the scaled timeouts, one lost message of the next attempt would stop commits.
+      timeout_scale_ = 1;
+      failed_attempt_count_ = 0;
+    }
+    const bool starts_batches = !is_control_interval && !IsHistoryFull();
     const bool has_batches = queue_.has_waiting_batches() && starts_batches;
     const bool has_work = has_batches || queue_.has_unassigned_answers();
     // An idle cluster commits empty steps, which prove that its version is still the newest.

@@ -57,6 +57,10 @@ bool FailureClassifier::DecideBatchStart(const runtime::ServerSet& view) {
   if (control_ && control_->result == ControlResult::kPending) {
     AdvanceControlInterval(view);
     if (control_->result == ControlResult::kPending) return false;
+    if (control_->result == ControlResult::kGroupFailed) {
+      control_.reset();
+      stalls_.reset();
+    }
   }
   const TimePoint now = environment_.GetTime();
   if (!resumption_time_) resumption_time_ = now;
@@ -107,19 +111,17 @@ FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure&
     return {.are_suspects_faulty = true};
   }
   if (!failing_partition) return {.are_suspects_faulty = true, .are_batches_faulty = true};
-  if (!stalls.has_resumed_server) {
-    if (!control_) {
-      control_ = ControlInterval{
-          *failing_partition,
-          std::max(stalls.attempt_duration_sum, environment_.tuning().stability_window)};
-    }
-    if (control_->result != ControlResult::kGroupFailed) {
-      return {.are_suspects_faulty = true,
-              .are_batches_faulty = control_->result == ControlResult::kGroupSurvived};
-    }
+  if (stalls.has_resumed_server) {
+    stalls_.reset();
+    control_.reset();
+  } else if (control_) {
+    return {.are_suspects_faulty = true,
+            .are_batches_faulty = control_->result == ControlResult::kGroupSurvived};
+  } else {
+    control_ = ControlInterval{
+        *failing_partition,
+        std::max(stalls.attempt_duration_sum, environment_.tuning().stability_window)};
   }
-  stalls_.reset();
-  control_.reset();
   return {.are_suspects_faulty = true, .defers_batches = true};
 }
 

@@ -183,29 +183,63 @@ TEST(FailingServerTest, OverlappingPausesAndCutsRefuseNoBatch) {
   }
 }
 
-// A timer restarts the whole group, more often than an attempt can finish.
-TEST_P(FailingBatchesTest, RestartLoopOfAGroupRefusesNoBatch) {
+// Runs `scenario` on one group with slow servers, once for each of ListSeeds.
+void RunOnSlowGroup(uint32_t replica_count, absl::FunctionRef<void(Simulation&)> scenario) {
   for (const uint64_t seed : ListSeeds(2)) {
     SCOPED_TRACE(seed);
     Simulation run(seed, MakeDenseModel(/*layer_count=*/3, /*layer_size=*/20),
                    {.partition_count = 1,
-                    .replica_count = GetParam(),
+                    .replica_count = replica_count,
                     .controller_count = 1,
                     .gateway_count = 1,
                     .slice_duration = 30ms},
                    GetTraceSeed() != 0 ? stdout : nullptr);
     run.clients.AddScorer(500ms);
     run.ExpectProgress();
-    const model::LabelledRows rows =
-        MakeRandomRows(run.model->settings(), /*row_count=*/5000, run.scheduler.random());
-    const runtime::TrainRequest batch{"long", 0, rows.rows.Encode(),
-                                      std::string(rows.labels.begin(), rows.labels.end())};
+    scenario(run);
+    EXPECT_EQ(run.scheduler.failure(), "");
+  }
+}
+
+runtime::TrainRequest MakeRandomBatch(Simulation& run, const std::string& producer_id,
+                                      uint32_t row_count) {
+  const model::LabelledRows rows =
+      MakeRandomRows(run.model->settings(), row_count, run.scheduler.random());
+  return {producer_id, 0, rows.rows.Encode(), std::string(rows.labels.begin(), rows.labels.end())};
+}
+
+// Sets `is_answered` once `batch` has a final answer.
+void ResendUntilAnswered(Simulation& run, const runtime::TrainRequest& batch, bool& is_answered) {
+  run.clients.SendBatch(batch, [&run, batch, &is_answered](bool is_final) {
+    is_answered = is_final;
+    if (!is_final) ResendUntilAnswered(run, batch, is_answered);
+  });
+}
+
+// An open bug, so this asserts the violation: journal/bug-rolling-restarts-starve-producers.md.
+TEST(KnownIssueTest, RollingRestartsDuringALongBatchDelayOtherProducers) {
+  RunOnSlowGroup(/*replica_count=*/3, [](Simulation& run) {
+    bool is_long_batch_answered = false;
+    bool is_small_batch_answered = false;
+    ResendUntilAnswered(run, MakeRandomBatch(run, "long", 15'000), is_long_batch_answered);
+    run.scheduler.RunFor(1s);
+    ResendUntilAnswered(run, MakeRandomBatch(run, "small", 2), is_small_batch_answered);
+    uint32_t restart_count = 0;
+    while (!is_small_batch_answered && restart_count < 30) {
+      run.cluster.Kill(NodeId(++restart_count % 3), Crash::kProcess, 30ms);
+      run.scheduler.RunFor(2s);
+    }
+    EXPECT_GT(restart_count, 10);
+    EXPECT_FALSE(is_long_batch_answered);
+    EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
+  });
+}
+
+// A timer restarts the whole group, more often than an attempt can finish.
+TEST_P(FailingBatchesTest, RestartLoopOfAGroupRefusesNoBatch) {
+  RunOnSlowGroup(GetParam(), [](Simulation& run) {
     bool is_answered = false;
-    const std::function<void(bool)> resend = [&](bool is_final) {
-      is_answered = is_final;
-      if (!is_final) run.clients.SendBatch(batch, resend);
-    };
-    resend(false);
+    ResendUntilAnswered(run, MakeRandomBatch(run, "long", 5000), is_answered);
     for (int count = 0; count < 60; ++count) {
       run.scheduler.RunFor(run.scheduler.DrawDuration(1s, 2s));
       for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
@@ -215,8 +249,30 @@ TEST_P(FailingBatchesTest, RestartLoopOfAGroupRefusesNoBatch) {
     EXPECT_FALSE(is_answered);
     EXPECT_TRUE(run.scheduler.RunUntil([&] { return is_answered; }, 120s));
     EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
-    EXPECT_EQ(run.scheduler.failure(), "");
-  }
+  });
+}
+
+// The failures before the interval have raised the timeout scale to its maximum.
+TEST(FailingServerTest, LostRequestAfterAControlIntervalDoesNotStopCommits) {
+  RunOnSlowGroup(/*replica_count=*/1, [](Simulation& run) {
+    TimePoint request_time = run.scheduler.now();
+    bool is_request_lost = false;
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      if (is_request_lost || !message.has_training_request()) return true;
+      is_request_lost = run.scheduler.now() - request_time >= 10s;
+      if (is_request_lost) return false;
+      request_time = run.scheduler.now();
+      run.scheduler.Schedule(0s, [=, &run] { run.cluster.Kill(receiver, Crash::kProcess, 100ms); });
+      return true;
+    });
+    bool is_answered = false;
+    ResendUntilAnswered(run, MakeRandomBatch(run, "small", 2), is_answered);
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return is_request_lost; }, 120s));
+    run.history.TakeMaxCommitGap();
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return is_answered; }, 30s));
+    EXPECT_LT(run.history.TakeMaxCommitGap(), 1s);
+    run.cluster.set_interceptor(nullptr);
+  });
 }
 
 // An open bug, so this asserts the violation: journal/bug-group-restarts-count-against-a-batch.md.

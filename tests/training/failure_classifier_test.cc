@@ -30,7 +30,9 @@ class FailureClassifierTest : public testing::Test {
 
   void ExpectToleratedCrashes() {
     for (uint64_t incarnation = 1; incarnation <= 6; ++incarnation) {
-      EXPECT_FALSE(FailAttempt({.suspects = {NodeId(0)}}, incarnation).are_batches_faulty);
+      const auto diagnosis = FailAttempt({.suspects = {NodeId(0)}}, incarnation);
+      EXPECT_FALSE(diagnosis.are_batches_faulty);
+      EXPECT_EQ(diagnosis.defers_batches, incarnation == 6);
     }
   }
 
@@ -78,9 +80,10 @@ TEST_F(FailureClassifierTest, CrashesThatContinueWithoutBatchesOnlyDeferThem) {
     ReportStatus(incarnation);
   }
   EXPECT_TRUE(classifier_.DecideBatchStart(view_));
+  // Other batches are now first in the queue, and the earlier stalls do not count against them.
   const auto diagnosis = FailAttempt({.suspects = {NodeId(0)}}, /*incarnation=*/9);
   EXPECT_FALSE(diagnosis.are_batches_faulty);
-  EXPECT_TRUE(diagnosis.defers_batches);
+  EXPECT_FALSE(diagnosis.defers_batches);
 }
 
 // The new process answers every ping, so the failures have no suspect.
