@@ -1,6 +1,7 @@
 """Commands, processes and waiting."""
 
 import os
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -48,7 +49,7 @@ def wait_until(condition, description, timeout_seconds=TIMEOUT_SECONDS):
     while True:
         try:
             result = condition()
-        except (ConnectionError, TimeoutError) as error:
+        except (ConnectionError, ssl.SSLEOFError, TimeoutError) as error:
             result = error
         else:
             if result:
