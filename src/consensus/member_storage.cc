@@ -25,6 +25,8 @@ constexpr uint64_t kMaxStateFileBytes = 16 << 20;
 // etcd's segment size. It preallocates its own WAL files, which keeps metadata out of each fsync.
 constexpr off_t kWalFileBytes = 64'000'000;
 constexpr int kSyncSampleCount = 3;
+// A promise overwrites a damaged state file, so a read error counts as damage only after this long.
+constexpr std::chrono::seconds kReadErrorTimeout = 30s;
 
 Status MakeFileError(const std::filesystem::path& path, int error_number) {
   return MakeError(StatusCode::kUnavailable, "{}: {}", path.string(),
@@ -92,6 +94,9 @@ Status MemberStorage::LoadState() {
   damage_ = OkStatus();
   const std::string path = path_ / kStateFileName;
   const auto content = directory_->ReadFile(kStateFileName, 0, kMaxStateFileBytes);
+  first_read_error_time_ = absl::IsDataLoss(content.status())
+                               ? std::min(first_read_error_time_, BootClock::now())
+                               : kDistantFuture;
   if (absl::IsNotFound(content.status())) {
     // A ballot is promised before the first member is created.
     state_.set_was_damaged(std::ranges::any_of(kMemberDirectories, [&](const char* name) {
@@ -135,6 +140,11 @@ StatusOr<gate::DiskState> MemberStorage::Promise(uint64_t ballot) {
   }
   for (const char* name : kMemberDirectories) RemoveSpareWalFiles(path_ / name);
   RETURN_IF_ERROR(LoadState());
+  if (first_read_error_time_ != kDistantFuture &&
+      BootClock::now() < first_read_error_time_ + kReadErrorTimeout) {
+    return MakeError(StatusCode::kUnavailable, "{} is unreadable; it counts as damaged after {} s",
+                     (path_ / kStateFileName).string(), kReadErrorTimeout.count());
+  }
   if (ballot > state_.promised_ballot()) {
     gate::StateFile state = state_;
     state.set_promised_ballot(ballot);

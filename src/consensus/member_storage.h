@@ -58,6 +58,7 @@ class MemberStorage {
   gate::StateFile state_;
   std::optional<gate::Copy> copy_;  // Cached until the next ReplaceMember.
   Status damage_;
+  TimePoint first_read_error_time_ = kDistantFuture;  // Of the state file, while the errors last.
 };
 
 }  // namespace neurocut::consensus

@@ -180,6 +180,11 @@ class TableParser {
     }
     if (row_count_ == 0) RETURN_IF_ERROR(ApplyComments());
     if (row_count_ < 2) RETURN_IF_ERROR(CheckIndexHeader());
+    if (may_have_unnamed_index_ && !IsBlank(line.front())) {
+      return MakeError(kInvalid,
+                       "the header starts with a space and this row does not, so the first column "
+                       "may be an unnamed index; name that column, or remove the space");
+    }
     if (HasIgnoredColumns()) RETURN_IF_ERROR(SplitAtDelimiter(line));
     return ParseRow();
   }
@@ -241,11 +246,6 @@ class TableParser {
 
   // An ignored cell may be empty or have any text, so SplitCells would shift the cells after it.
   Status SplitAtDelimiter(std::string_view line) {
-    if (may_have_unnamed_index_ && !IsBlank(line.front())) {
-      return MakeError(kInvalid,
-                       "the header starts with a space and this row does not, so the first column "
-                       "may be an unnamed index; name that column, or remove the space");
-    }
     ASSIGN_OR_RETURN(record_, SplitRecord(std::string(line), delimiter_));
     cells_.assign(record_.begin(), record_.end());
     if (cells_.size() > max_cell_count_) {

@@ -170,6 +170,59 @@ def build_read_error_prefix(paths):
     ]
 
 
+def kill_tracers(cluster, names):
+    for name in names:
+        status_text = Path(f"/proc/{cluster.processes[name].pid}/status").read_text()
+        os.kill(int(re.search(r"TracerPid:\s+([1-9]\d*)", status_text)[1]), signal.SIGKILL)
+
+
+def restart_with_unreadable_gate_files(create_scenario, names):
+    """Returns the cluster and its model's state before the restart."""
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    expected_state = cluster.get_gateway().get_model_state()
+    cluster.stop()
+    paths = [cluster.get_data_directory(name) / "etcd/gate" for name in names]
+    cluster.command_prefixes = dict.fromkeys(names, build_read_error_prefix(paths))
+    cluster.start_nodes(*cluster.nodes)
+    return cluster, expected_state
+
+
+def test_cold_start_after_transient_read_errors_of_two_gate_files(create_scenario):
+    names = ["controller-0", "controller-1"]
+    cluster, expected_state = restart_with_unreadable_gate_files(create_scenario, names)
+    for name in names:
+        wait_for_text(cluster, name, "unreadable")
+    time.sleep(3)  # A cold start's proposal would overwrite the files meanwhile.
+    kill_tracers(cluster, names)
+    cluster.wait_until_healthy()
+    assert cluster.get_gateway().get_model_state() == expected_state
+
+
+def test_one_unreadable_gate_file_does_not_block_a_cold_start(create_scenario):
+    cluster, expected_state = restart_with_unreadable_gate_files(create_scenario, ["controller-0"])
+    cluster.wait_until_healthy()
+    assert cluster.get_gateway().get_model_state() == expected_state
+
+
+class NoColdStartError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=NoColdStartError, reason="a promise overwrites the files")
+def test_cold_start_after_long_read_errors_of_two_gate_files(create_scenario):
+    names = ["controller-0", "controller-1"]
+    cluster, _ = restart_with_unreadable_gate_files(create_scenario, names)
+    cluster.wait_for_log_line("3 reachable, 2 damaged")
+    time.sleep(3)  # Until the cold start's proposal.
+    log_file = cluster.get_log_file(names[0])
+    kill_tracers(cluster, names)
+    try:
+        # A damaged disk is read again every 10 s.
+        wait_until(lambda: "etcd: voting" in log_file.read_text(), "etcd votes", 25)
+    except AssertionError as error:
+        raise NoColdStartError from error
+
+
 def test_unreadable_log_file_does_not_block_a_cold_start(create_scenario):
     cluster = start_cluster_of(create_scenario, FaultCluster, 3)
     expected_state = cluster.get_gateway().get_model_state()
@@ -197,9 +250,7 @@ def test_cold_start_during_transient_read_errors_of_every_log(create_scenario):
     cluster.command_prefixes = {}
     for name in names:
         wait_for_text(cluster, name, "Input/output error")
-    for name in names:
-        status_text = Path(f"/proc/{cluster.processes[name].pid}/status").read_text()
-        os.kill(int(re.search(r"TracerPid:\s+([1-9]\d*)", status_text)[1]), signal.SIGKILL)
+    kill_tracers(cluster, names)
     restart_until_healthy(cluster)
     assert cluster.get_gateway().get_model_state() == expected_state
 

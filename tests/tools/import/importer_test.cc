@@ -258,6 +258,8 @@ TEST_F(ImporterTest, RowThatStartsLikeACommentIsRefused) {
   EXPECT_THAT(ImportFiles({"#ff0000,0,2,0.5\n" + start}), HasSubstr("above this header"));
   EXPECT_THAT(ImportFiles({"color source target weight note\nred 0 1 0.5 a\n#f00 0 2 0.5 \n"}),
               HasSubstr("may be a comment"));
+  EXPECT_THAT(ImportFiles({"  color source target weight\n    red 0 1 0.5\n#ff0000 0 2 0.5\n"}),
+              HasSubstr("may be a comment"));
   EXPECT_EQ(ImportFiles({start + "# a comment\n\"#note\",,,\n"}), "");
   EXPECT_EQ(ImportFiles({"source,target,weight,color\n0,1,0.5,red\n#0,2,0.5,red\n"}), "");
 }
