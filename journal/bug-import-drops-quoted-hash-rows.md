@@ -8,3 +8,5 @@ Found by a model testing `import`.
   sorted files and rows with an empty last cell (`import-ambiguous-first-column`), and a second one right-aligned tables (`import-drops-aligned-hash-rows`).
 - **Test.** `RowThatStartsLikeACommentIsRefused`.
 - **Cost.** If the first column is ignored, a row can no longer be commented out.
+- **Still open** (`import-drops-hash-rows-with-spaces`). The space-separated row `#1 seller 22 30 -0.25` is a comment, because its
+  extra cell shifts the numbers. No fix was tried, and there is no test.

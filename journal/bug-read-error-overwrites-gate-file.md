@@ -9,3 +9,5 @@ Found by a model testing cold starts with disk faults.
 - **Cost.** A bad sector in that file delays a cold start by 30 s or more.
 - **Still open.** Longer errors have the old effect: `test_cold_start_after_long_read_errors_of_two_gate_files` is a strict expected failure.
   Keeping the unreadable file under another name was not tried. A controller must then not forget the promises that it makes meanwhile.
+- **Also open** (`stale-gate-error-time`). The time of the first error outlasts a repair, so the same process does not retry a later error.
+  Resetting it in `ReplaceMember` was not tried, and there is no test.

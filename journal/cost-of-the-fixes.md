@@ -51,3 +51,19 @@ All six runs passed both gates, and none refused a score or a batch.
 | CPU seconds, with the start | 1,099–1,310 | 1,271–1,303 |
 
 So 1x now has little margin on this machine. The [checksums](bug-bit-flip-wrong-scores.md) are the likely cause, but the fixes were not measured one by one.
+
+## With the later fixes, and for five minutes
+
+d6211c7 and 6144e5b ran `bench/main-job 1` in this order. The 45-second runs had no `verify`.
+
+| Commit | Seconds | Wait for the host's CPUs, s | Score p50 / p99, ms | Worst window's misses | Acknowledgement p99, ms | Gate 1 |
+|---|---|---|---|---|---|---|
+| d6211c7 | 45 | 124 | 13.8 / 46.1 | 2.17% | 803 | Failed |
+| 6144e5b | 300 | 61 | 15.4 / 53.2 | 8.13% | 1,704 | **Failed** |
+| d6211c7 | 45 | 0.9 | 6.7 / 22.5 | 0 | 385 | Passed |
+| 6144e5b | 45 | 0.7 | 12.3 / 42.0 | 0.63% | 950 | Passed |
+| d6211c7 | 45 | 0.7 | 6.1 / 22.0 | 0 | 426 | Passed |
+| 6144e5b | 45 | 0.7 | 11.0 / 37.9 | 0.55% | 934 | Passed |
+
+Every run passed gate 2 and refused no score. The long one passed `verify`, with 7.6 million scored and 12.2 million trained rows.
+The host was busy during both failures, so it is unknown whether the long run passes on an idle one.
