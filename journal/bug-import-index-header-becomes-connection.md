@@ -7,6 +7,6 @@
 **Fix.** That line (`0,1` for two columns) is refused if the next row's value is not spelled as an integer, as pandas' floats never are.
 A frame of only integers gives the same bytes as a valid edge list, and is still read as one.
 
-**Test.** `ColumnIndicesAboveFloatsAreRefused`.
+**Test.** `ColumnIndicesAboveFloatsAreRefused`. The integer case of `test_default_pandas_header_is_no_connection` is an expected failure.
 
 **Cost.** A file that really starts with those two rows needs a header.

@@ -4,8 +4,36 @@ import random
 import re
 import tomllib
 
+import numpy as np
+import pandas as pd
 import pytest
 from harness.processes import get_error_output, run_neurocut
+
+
+class NetworkMisreadError(Exception):
+    """The cause of an expected failure, as distinct from a failed set-up."""
+
+
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=NetworkMisreadError, reason="the bytes equal those of a valid file"
+)
+
+
+def import_layer_sizes(path):
+    """Returns None if `path` is refused."""
+    network = path.with_suffix(".network")
+    if run_neurocut("import", path, output=network, check=False).returncode == 1:
+        return None
+    return tomllib.loads((network / "model.toml").read_text())["network"]["layer_sizes"]
+
+
+def check_layer_sizes_or_refusal(path, edges):
+    reference_path = path.with_name("reference.csv")
+    pd.DataFrame(edges, columns=["source", "target", "weight"]).to_csv(reference_path, index=False)
+    expected_sizes = import_layer_sizes(reference_path)
+    assert expected_sizes
+    if (sizes := import_layer_sizes(path)) not in (None, expected_sizes):
+        raise NetworkMisreadError(f"layer_sizes is {sizes}, not {expected_sizes}")
 
 
 def test_matrices_must_agree_on_a_layers_size(tmp_path):
@@ -34,3 +62,20 @@ def test_calibrated_threshold_follows_the_bias(tmp_path):
         run_neurocut("calibrate", network)
         thresholds.append(tomllib.loads(model_file.read_text())["network"]["thresholds"][1])
     assert thresholds[1] == pytest.approx(thresholds[0] - 1, abs=1e-4)
+
+
+@pytest.mark.parametrize("weight", [3.0, pytest.param(3, marks=KNOWN_ISSUE)])
+def test_default_pandas_header_is_no_connection(tmp_path, weight):
+    path = tmp_path / "edges.csv"
+    edges = [(5, 9, weight), (6, 9, weight)]
+    pd.DataFrame(edges).to_csv(path, index=False)
+    check_layer_sizes_or_refusal(path, edges)
+
+
+@pytest.mark.parametrize("input_count", [50, pytest.param(5, marks=KNOWN_ISSUE)])
+def test_rounded_ids_do_not_merge_neurons(tmp_path, input_count):
+    path = tmp_path / "edges.txt"
+    edges = [(1_000_000 + index, 1 + index, 0.5) for index in range(input_count)]
+    edges += [(1 + index, 0, 0.5) for index in range(input_count)]
+    np.savetxt(path, edges, fmt="%g")
+    check_layer_sizes_or_refusal(path, edges)
