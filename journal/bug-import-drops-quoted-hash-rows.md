@@ -4,9 +4,10 @@ Found by a model testing `import`.
 
 - **How it showed.** Below `color,source,target,weight`, the row `"#ff0000",22,30,-0.25` was missing from the network, with exit status 0.
 - **Cause.** Every line whose first cell starts with `#` or `%` was a comment.
-- **Fix.** Below or directly above a header with ignored columns, such a line is refused if it has a row's numbers. A first version missed
-  sorted files and rows with an empty last cell (`import-ambiguous-first-column`), and a second one right-aligned tables (`import-drops-aligned-hash-rows`).
-- **Test.** `RowThatStartsLikeACommentIsRefused`.
-- **Cost.** If the first column is ignored, a row can no longer be commented out.
-- **Still open** (`import-drops-hash-rows-with-spaces`). The space-separated row `#1 seller 22 30 -0.25` is a comment, because its
-  extra cell shifts the numbers. No fix was tried, and there is no test.
+- **Fix.** Only an ignored first column lets a row start like a comment. In such a file, a comment in any line is refused if it has as many
+  numeric cells as a row has ids, at any positions and regardless of quotes. A last comment without a line feed counts as a truncated row.
+- **Failed attempts.** Earlier versions parsed the comment as a row, and kept it as a comment on any parse error. They missed sorted files and
+  empty last cells (`import-ambiguous-first-column`), right-aligned tables (`import-drops-aligned-hash-rows`), `#1 seller 22 30 -0.25`
+  (`import-drops-hash-rows-with-spaces`), and every comment above the header but the last.
+- **Tests.** `RowThatStartsLikeACommentIsRefused`, `RowThatStartsLikeACommentIsRefusedWhateverItsOtherCells`.
+- **Cost.** If the first column is ignored, a row can no longer be commented out. If spaces are the delimiter too, prose with two numbers is refused.

@@ -1,11 +1,14 @@
 #include "tools/import/number_table.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <map>
 #include <numeric>
 
 #include "api/http/json_text.h"
@@ -135,6 +138,24 @@ bool IsComment(std::string_view first_cell) {
          std::ranges::count(kErrorValues, first_cell) == 0;
 }
 
+// If `delimiter` is a space, a tab separates cells too.
+size_t CountNumericCells(std::string_view line, char delimiter) {
+  std::string text(line);
+  std::erase(text, '"');
+  if (delimiter == ' ') std::ranges::replace(text, '\t', ' ');
+  size_t count = 0;
+  for (const absl::string_view cell : absl::StrSplit(text, delimiter)) {
+    if (ParseCell<double>(std::string(absl::StripAsciiWhitespace(cell)))) ++count;
+  }
+  return count;
+}
+
+Status MakeAmbiguousCommentError() {
+  return MakeError(kInvalid,
+                   "the line may be a comment, or a row whose ignored first cell starts like "
+                   "one; delete the line or the first column");
+}
+
 class TableParser {
  public:
   TableParser(const NumberTableOptions& options, bool is_matrix,
@@ -145,7 +166,7 @@ class TableParser {
 
   Status ParseLine(std::string_view line, bool is_terminated) {
     RETURN_IF_ERROR(CheckLineEnding(line));
-    if (std::exchange(is_at_first_line_, false) && (is_matrix_ || ResemblesMatrixBanner(line))) {
+    if (++line_number_ == 1 && (is_matrix_ || ResemblesMatrixBanner(line))) {
       return ParseBanner(line);
     }
     SplitCells(line, cells_);
@@ -158,7 +179,7 @@ class TableParser {
     if ((is_at_first_row_ || IsComment(cells_[0])) && ResemblesMatrixBanner(line)) {
       return MakeError(kInvalid, "a Matrix Market header must be the file's first line");
     }
-    if (IsComment(cells_[0])) return ParseComment(line);
+    if (IsComment(cells_[0]) && (is_terminated || !IgnoresFirstColumn())) return ParseComment(line);
     if (!is_terminated) {
       return MakeError(kInvalid,
                        "the last line has no line feed, so the file may be truncated; if it is "
@@ -201,8 +222,12 @@ class TableParser {
  private:
   // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
   Status ParseComment(std::string_view line) {
-    RETURN_IF_ERROR(CheckCommentIsNoRow(line));
-    if (is_at_first_row_) last_leading_comment_ = line;
+    if (IgnoresFirstColumn() && MayBeRow(line, delimiter_)) return MakeAmbiguousCommentError();
+    for (const char delimiter : {',', ';', '\t', ' '}) {
+      if (is_at_first_row_ && MayBeRow(line, delimiter)) {
+        ambiguous_line_numbers_.try_emplace(delimiter, line_number_);
+      }
+    }
     if (row_count_ > 0 || is_matrix_ || HasNamedIdColumns()) return OkStatus();
     const std::string_view text = line.substr(line.find_first_of("#%") + 1);
     ASSIGN_OR_RETURN(const auto header, ParseCommentHeader(text, columns_));
@@ -217,17 +242,15 @@ class TableParser {
     return OkStatus();
   }
 
-  Status CheckCommentIsNoRow(std::string_view line) {
-    const auto is_number = [this](size_t index) {
-      return index < cells_.size() && ParseCell<double>(cells_[index]);
-    };
-    if (!HasIgnoredColumns() || line.empty() || !SplitAtDelimiter(line).ok() ||
-        !std::ranges::all_of(std::span(header_.cell_indices).first(columns_.size()), is_number)) {
-      return OkStatus();
-    }
-    return MakeError(kInvalid,
-                     "the line may be a comment, or a row whose ignored first cell starts like "
-                     "one; delete the line or the first column");
+  // An ignored first cell may start like a comment. Neither the positions of the numbers nor the
+  // quotes count, so that a malformed row is no comment either.
+  bool MayBeRow(std::string_view comment, char delimiter) const {
+    const size_t id_count = columns_.size() - 1;
+    return CountNumericCells(comment, delimiter) >= id_count;
+  }
+
+  bool IgnoresFirstColumn() const {
+    return std::ranges::count(std::span(header_.cell_indices).first(columns_.size()), 0) == 0;
   }
 
   bool HasNamedIdColumns() const { return header_.is_named[0] && header_.is_named[1]; }
@@ -239,9 +262,11 @@ class TableParser {
     ASSIGN_OR_RETURN(record_, SplitRecord(std::string(header_line), delimiter_));
     max_cell_count_ = record_.size();
     may_have_unnamed_index_ = delimiter_ == ' ' && header_line.starts_with(' ');
-    // A sort puts such rows directly above the header.
-    const Status status = CheckCommentIsNoRow(last_leading_comment_);
-    return status.ok() ? status : AddContext(status, "above this header");
+    // A sort moves rows that start like comments above the header.
+    if (!IgnoresFirstColumn() || !ambiguous_line_numbers_.contains(delimiter_)) return OkStatus();
+    return AddContext(
+        MakeAmbiguousCommentError(),
+        fmt::format("in line {} above this header", ambiguous_line_numbers_.at(delimiter_)));
   }
 
   // An ignored cell may be empty or have any text, so SplitCells would shift the cells after it.
@@ -363,13 +388,14 @@ class TableParser {
   bool may_have_unnamed_index_ = false;
   size_t max_cell_count_ = 0;        // Includes the header's trailing empty cells.
   std::vector<std::string> record_;  // Owns the text of cells_.
-  std::string last_leading_comment_;
+  // By delimiter, the first comment above the header for which MayBeRow holds.
+  std::map<char, uint64_t> ambiguous_line_numbers_;
   bool starts_with_indices_ = false;
   IdPrecisionChecker id_precision_checker_;
   std::optional<TableHeader> comment_header_;
   CommentOrderChecker comment_order_checker_;
   Status comment_status_;
-  bool is_at_first_line_ = true;
+  uint64_t line_number_ = 0;
   bool is_at_first_row_ = true;
   uint64_t row_count_ = 0;
   bool is_matrix_;

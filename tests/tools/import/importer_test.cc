@@ -264,6 +264,29 @@ TEST_F(ImporterTest, RowThatStartsLikeACommentIsRefused) {
   EXPECT_EQ(ImportFiles({"source,target,weight,color\n0,1,0.5,red\n#0,2,0.5,red\n"}), "");
 }
 
+TEST_F(ImporterTest, RowThatStartsLikeACommentIsRefusedWhateverItsOtherCells) {
+  for (const char delimiter : {',', ';', '\t', ' '}) {
+    const auto import_text = [&](const std::string& prefix, const std::string& suffix) {
+      std::string text = prefix + suffix;
+      std::ranges::replace(text, '|', delimiter);
+      return ImportFiles({text});
+    };
+    const std::string table = "name|source|target|weight\nred|0|1|0.5\n";
+    for (const std::string row : {"#1 seller|0|2|0.5\n", "%a|b|0|2|0.5\r\n", "#a|0|2|\n",
+                                  "\"#a\" b|\"0\"|\"2\"|\"0.5\"\n", "#a|\"b|0|2|0.5\n"}) {
+      EXPECT_THAT(import_text(table, row), HasSubstr("line 3: the line may be a comment")) << row;
+      EXPECT_THAT(import_text(row + "# a comment\n", table),
+                  HasSubstr("in line 1 above this header"))
+          << row;
+    }
+    EXPECT_THAT(import_text(table, "#ff00"), HasSubstr("may be truncated"));
+  }
+  EXPECT_EQ(ImportFiles({"# Nodes: 2 Edges: 1\n,source,target,weight\n# layer 1\n0,0,1,0.5\n"}),
+            "");
+  EXPECT_EQ(ImportFiles({"# Nodes: 2 Edges: 1\n% 1 2 2\nsource target weight name\n0 1 0.5 a\n"}),
+            "");
+}
+
 TEST_F(ImporterTest, UnnamedIndexBeforeASpaceIsRefused) {
   EXPECT_THAT(ImportFiles({" source target weight note\n0 21 30 0.5 \n"}),
               HasSubstr("may be an unnamed index"));
