@@ -61,6 +61,15 @@ def test_generator_may_overwrite_its_row():
     assert encode_rows(generate_rows(SparseRow([5], values), values, 0)) == expected
 
 
+def test_rows_of_a_dict_subclass_are_read_through_its_items():
+    class CentsRow(dict):
+        def items(self):
+            return [(name, value / 100) for name, value in super().items()]
+
+    for rows in CentsRow(amount=250), [CentsRow(amount=250)]:
+        assert encode_rows(rows) == {"transactions": [{"amount": 2.5}]}
+
+
 def test_unsafe_options_are_refused_before_any_connection():
     with pytest.raises(ValueError, match="needs https"):
         Client("http://gateway.invalid", token="secret")

@@ -130,7 +130,7 @@ def copy_row(row: Row) -> Row:
     """An iterator may overwrite a row to produce the next one."""
     if isinstance(row, SparseRow):
         return SparseRow(list(row.indices), list(row.values))
-    return dict(row) if isinstance(row, Mapping) else row
+    return dict(row.items()) if isinstance(row, Mapping) else row
 
 
 def iterate_rows(
