@@ -51,7 +51,8 @@ FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_c
                          .index = index,
                          .is_numeric = is_numeric,
                          .seed = HashBytes(name),
-                         .is_canonical = features.IsCanonical(name)});
+                         .is_canonical = features.IsCanonical(name),
+                         .is_verbatim = features.ListsAsVerbatim(name)});
     }
   };
   add_fields(features.categorical, false);

@@ -30,6 +30,7 @@ struct Field {
   float weight = 1;
   std::optional<QuantileScale> scale;
   bool is_canonical = false;  // See FeatureSettings::IsCanonical.
+  bool is_verbatim = false;
 };
 
 // Returns the form in which a category or timestamp is encoded. It is empty for a missing value,

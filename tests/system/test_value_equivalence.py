@@ -114,6 +114,20 @@ def test_tensors_give_the_scores_of_http(start_table_cluster):
             assert "lost digits" in message, (dtype, protocol)
 
 
+@requires_standard_clients
+def test_text_of_a_missing_object_is_refused_in_a_verbatim_tensor(start_table_cluster):
+    model_text = MODEL.replace("[features]", '[features]\nverbatim = ["shop"]')
+    gateway = start_table_cluster(model_text).get_gateway()
+    for missing_value in None, np.nan, pd.NA:
+        frame = pd.DataFrame({"shop": ["1.10", missing_value]})
+        for protocol, message in score_tensors(gateway, frame).items():
+            assert "may be a missing value" in message, (missing_value, protocol)
+    frame = pd.DataFrame({"shop": ["1.10", "", "null"]})
+    expected = gateway.score_rows([{"shop": "1.10"}, {}, {"shop": "null"}])["logits"]
+    for protocol, logits in score_tensors(gateway, frame).items():
+        assert logits == round_to_float32(expected), protocol
+
+
 def test_training_from_a_file_equals_training_from_its_frame(start_table_cluster, tmp_path):
     _, frame = generate_table(0)
     labels = [index % 3 == 0 for index in range(ROW_COUNT)]

@@ -34,6 +34,17 @@ constexpr auto kDataTypes = std::to_array<DataType>({
     {"FP64", kFloat, 8},
 });
 
+// tritonclient sends str() of each element of an object array, also of a missing one.
+Status CheckVerbatimText(std::string_view text) {
+  constexpr auto kMissingObjectTexts =
+      std::to_array<std::string_view>({"None", "nan", "<NA>", "NaT"});
+  if (std::ranges::count(kMissingObjectTexts, text) == 0) return OkStatus();
+  return MakeError(kInvalid,
+                   "{} may be a missing value or a category of this verbatim field; send an empty "
+                   "string for the first, and use /v1/score for the second",
+                   QuoteExcerpt(text));
+}
+
 // Yields each element as the text that /v1/score would get for it.
 class ElementReader {
  public:
@@ -67,12 +78,13 @@ class ElementReader {
   }
 
   // Like ReadText. Only the datatype tells whether a float has enough digits to be an id.
-  StatusOr<std::string_view> ReadCategory(bool is_timestamp) {
+  StatusOr<std::string_view> ReadCategory(const model::Field& field) {
     const std::string_view text = ReadText();
+    if (field.is_verbatim) RETURN_IF_ERROR(CheckVerbatimText(text));
     if (tensor_.datatype.kind != kFloat || text.empty()) return text;
     if (tensor_.datatype.element_bytes == sizeof(float)) return FormatFloatCategory<float>(text);
     // A float64 determines the hour in every unit.
-    return is_timestamp ? text : FormatFloatCategory<double>(text);
+    return field.is_timestamp ? text : FormatFloatCategory<double>(text);
   }
 
  private:
@@ -157,7 +169,7 @@ Status ConvertFieldTensors(std::span<const Tensor> tensors, RequestBuilder& buil
     Status status;
     for (auto& [field, reader] : columns) {
       const StatusOr<std::string_view> text =
-          field->is_numeric ? reader.ReadNumber() : reader.ReadCategory(field->is_timestamp);
+          field->is_numeric ? reader.ReadNumber() : reader.ReadCategory(*field);
       status.Update(text.ok() ? builder.SetField(*field, *text)
                               : AddFieldContext(text.status(), *field));
     }
