@@ -36,9 +36,8 @@ StatusOr<plan::Assignment> ChooseAssignment(const fs::path& model, const model::
   ASSIGN_OR_RETURN(plan::Assignment assignment,
                    plan::PartitionNetwork(network, layers, options, threads));
   ASSIGN_OR_RETURN(const auto quality, plan::MeasureAssignment(network, assignment, {}, threads));
-  std::fputs(fmt::format("{} partitions: {}", layers.partition_count, plan::FormatQuality(quality))
-                 .c_str(),
-             stderr);
+  WriteStandardError(
+      fmt::format("{} partitions: {}", layers.partition_count, plan::FormatQuality(quality)));
   return assignment;
 }
 

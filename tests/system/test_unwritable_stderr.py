@@ -1,12 +1,27 @@
 """A failed write to standard error changes no command's result."""
 
+import os
 import subprocess
-from pathlib import Path
 
+import pytest
 from harness.processes import BINARY, TIMEOUT_SECONDS
+from harness.workload import make_batch
 
 
-def test_file_commands_finish_if_standard_error_is_full(start_cluster, tmp_path):
+@pytest.fixture(params=["full device", "broken pipe"])
+def unwritable_descriptor(request):
+    if request.param == "full device":
+        descriptor = os.open("/dev/full", os.O_WRONLY)
+    else:
+        read_descriptor, descriptor = os.pipe()
+        os.close(read_descriptor)
+    yield descriptor
+    os.close(descriptor)
+
+
+def test_file_commands_finish_if_standard_error_fails(
+    start_cluster, tmp_path, unwritable_descriptor
+):
     cluster = start_cluster(servers=1)
     path = tmp_path / "rows.csv"
     path.write_text("customer,amount,note,fraud\nc1,1,a,0\nc2,2,b,1\n")
@@ -21,14 +36,23 @@ def test_file_commands_finish_if_standard_error_is_full(start_cluster, tmp_path)
         (["inspect", network_directory, f"--sample={path}"], 0, ""),
         (["partition", network_directory, "--partitions=2"], 0, ""),
     ):
-        with Path("/dev/full").open("w") as full_device:
-            result = subprocess.run(
-                [BINARY, *arguments],
-                stdout=subprocess.PIPE,
-                stderr=full_device,
-                text=True,
-                timeout=TIMEOUT_SECONDS,
-                check=False,
-            )
+        result = subprocess.run(
+            [BINARY, *arguments],
+            stdout=subprocess.PIPE,
+            stderr=unwritable_descriptor,
+            text=True,
+            timeout=TIMEOUT_SECONDS,
+            check=False,
+        )
         assert result.returncode == exit_code, arguments
         assert expected_output in result.stdout
+
+
+def test_nodes_serve_if_standard_error_fails(create_deployment, unwritable_descriptor):
+    deployment = create_deployment()
+    for node in deployment.list_node_configs():
+        command = deployment.build_node_command(node["name"])
+        deployment.processes[node["name"]] = subprocess.Popen(command, stderr=unwritable_descriptor)
+    deployment.get_gateway().wait_until_healthy()
+    deployment.get_gateway().train_batch(make_batch(0))
+    assert all(process.poll() is None for process in deployment.processes.values())

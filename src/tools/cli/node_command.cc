@@ -1,6 +1,7 @@
 #include "tools/cli/node_command.h"
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <memory>
 
 #include "cluster/cluster_config.h"
@@ -26,7 +27,10 @@ void AddNodeCommand(CLI::App& app) {
       ->check(CLI::Range(1U, cluster::kMaxThreadCount));
   AddBareMajorityFlag(command, options->accept_bare_majority);
   AddLostCommitsOption(command, options->accepted_cluster_id);
-  SetCommandAction(command, [options] { return roles::RunNode(*options); });
+  SetCommandAction(command, [options] {
+    std::signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit.
+    return roles::RunNode(*options);
+  });
 }
 
 void AddLostCommitsOption(CLI::App& command, std::string& cluster_id) {

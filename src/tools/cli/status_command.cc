@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
+#include "base/notes.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/command.h"
 #include "tools/client/blocking_client.h"
@@ -47,7 +48,7 @@ Status WatchStatus(BlockingClient& client, const StatusOptions& options) {
       frame = fmt::format("{}Time         {:%F %T}\n{}\n", redraws ? "\033[H\033[J" : "",
                           fmt::localtime(std::time(nullptr)), frame);
     } else if (!text.ok()) {
-      std::fputs(std::exchange(frame, "").c_str(), stderr);
+      WriteStandardError(std::exchange(frame, ""));
     }
     RETURN_IF_ERROR(WriteOutput(frame));
     std::this_thread::sleep_for(kWatchInterval);
