@@ -110,6 +110,19 @@ def test_proxy_serves_http_and_grpc_and_fails_over(create_deployment, start_prox
 
 
 @contextlib.contextmanager
+def serve_as_gateway(deployment, node, handler_class):
+    credentials = deployment.get_host_directory(node["host"]) / "credentials"
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(*(credentials / f"{node['name']}.{end}" for end in ("crt", "key")))
+    with http.server.ThreadingHTTPServer((node["host"], 8470), handler_class) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
 def serve_as_crashing_gateway(deployment, node, paths, delay_seconds=0):
     """Passes health checks, but adds each POST to `paths` and closes its connection.
 
@@ -126,16 +139,7 @@ def serve_as_crashing_gateway(deployment, node, paths, delay_seconds=0):
             paths.append(self.path)
             time.sleep(delay_seconds if len(paths) == 1 else 0)
 
-    credentials = deployment.get_host_directory(node["host"]) / "credentials"
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(*(credentials / f"{node['name']}.{end}" for end in ("crt", "key")))
-    with http.server.ThreadingHTTPServer((node["host"], 8470), Handler) as server:
-        server.socket = context.wrap_socket(server.socket, server_side=True)
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield
-        finally:
-            server.shutdown()
+    return serve_as_gateway(deployment, node, Handler)
 
 
 @pytest.mark.parametrize("name", PROXIES)
@@ -180,6 +184,35 @@ def test_status_and_admin_paths_pass_while_no_gateway_is_ready(
     for path in ("/v1/status", "/metrics", "/v2/health/live"):
         assert proxy.send_request(path).status_code == 200
     assert "action is missing" in proxy.send_request("/v1/admin/actions", {}).text
+
+
+def test_haproxy_keeps_gateways_whose_probes_get_429(create_deployment, start_proxy, capfd):
+    """A removal would move a gateway's load to the others, which are overloaded too."""
+    probed_hosts = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            is_probe = self.path == "/v2/health/ready"
+            self.send_response(429 if is_probe else 200)
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+            if is_probe:
+                probed_hosts.append(self.server.server_address[0])
+
+    deployment = create_deployment()
+    nodes = deployment.list_node_configs("gateway")
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            stack.enter_context(serve_as_gateway(deployment, node, Handler))
+        host = start_proxy("haproxy", deployment)
+        # The HTTP and gRPC backends both probe, and each removes a gateway after 2 failures.
+        wait_until(
+            lambda: all(probed_hosts.count(node["host"]) >= 6 for node in nodes),
+            "each gateway has answered 3 probes of each backend",
+        )
+        proxy = dataclasses.replace(deployment.get_gateway(), url=f"https://{host}:8443")
+        assert proxy.send_request("/v1/model").status_code == 200
+        assert "wrong status, code: 429" not in capfd.readouterr().err
 
 
 def test_nginx_serves_grpc_while_gateways_restart_in_turn(create_deployment, start_proxy):
