@@ -5,9 +5,11 @@ import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import time
 import tomllib
+import weakref
 
 from harness.gateway import Gateway
 from harness.processes import (
@@ -20,6 +22,8 @@ from harness.processes import (
     wait_for_exit,
     wait_until,
 )
+
+SUBNET_RESERVATION_PORT = 8469
 
 
 class BaseCluster:
@@ -155,6 +159,19 @@ class Cluster(BaseCluster):
         wait_for_exit(pids)
 
 
+def reserve_subnet():
+    """Returns a loopback subnet, and a socket that reserves it until it is closed.
+
+    Clusters of concurrent tests use the same ports, so they need different addresses.
+    """
+    generator = random.SystemRandom()
+    for _ in range(100):
+        subnet = f"127.{generator.randrange(1, 255)}.{generator.randrange(256)}"
+        with contextlib.suppress(OSError):
+            return subnet, socket.create_server((f"{subnet}.1", SUBNET_RESERVATION_PORT))
+    raise OSError(f"cannot bind port {SUBNET_RESERVATION_PORT} in any of 100 loopback subnets")
+
+
 class Deployment(BaseCluster):
     """A cluster of `neurocut init`. Each host is a loopback address, and nothing restarts nodes."""
 
@@ -163,9 +180,8 @@ class Deployment(BaseCluster):
         super().__init__(
             directory, self.output_directory / "cluster.toml", self.output_directory / "client"
         )
-        # Clusters of concurrent tests use the same ports on different addresses.
-        generator = random.SystemRandom()
-        self.subnet = f"127.{generator.randrange(1, 255)}.{generator.randrange(256)}"
+        self.subnet, reservation = reserve_subnet()
+        weakref.finalize(self, reservation.close)
         self.processes = {}
 
     def get_host(self, index):

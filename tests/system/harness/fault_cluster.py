@@ -12,6 +12,7 @@ from harness.cluster import Deployment
 from harness.processes import (
     TIMEOUT_SECONDS,
     build_command,
+    is_stopped,
     list_descendants,
     wait_for_exit,
     wait_until,
@@ -121,7 +122,9 @@ class FaultCluster(Deployment):
         """Returns a crash-consistent copy of the running node's data directory."""
         copy_directory = self.directory / "data" / f"{name}.copy"
         shutil.rmtree(copy_directory, ignore_errors=True)
-        with self.pause_nodes(name):
+        pids = self.list_pids(name)
+        with self.pause_processes(pids):
+            wait_until(lambda: all(map(is_stopped, pids)), f"every thread of {name} has stopped")
             command = ["cp", "-a", "--sparse=always", self.get_data_directory(name), copy_directory]
             subprocess.run(command, check=True)
         return copy_directory

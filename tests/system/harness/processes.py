@@ -72,14 +72,20 @@ def is_running(pid):
     if state is None:
         return False
     # The main thread is a zombie as soon as it ends, while other threads may still hold sockets.
-    return state[0] not in "ZX" or count_threads(pid) > 1
+    return state[0] not in "ZX" or len(list_threads(pid)) > 1
 
 
-def count_threads(pid):
+def is_stopped(pid):
+    """Whether no thread runs. Threads go on for a while after kill() has sent SIGSTOP."""
+    states = [read_process_state(thread_id) for thread_id in list_threads(pid)]
+    return all(state is None or state[0] in "TtZX" for state in states)
+
+
+def list_threads(pid):
     try:
-        return len(list(Path(f"/proc/{pid}/task").iterdir()))
+        return [int(path.name) for path in Path(f"/proc/{pid}/task").iterdir()]
     except OSError:
-        return 0
+        return []
 
 
 def measure_resident_megabytes(pid):
