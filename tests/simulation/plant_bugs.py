@@ -3,16 +3,23 @@
 
 Usage: tests/simulation/plant_bugs.py [SEED_COUNT [NAME_PATTERN]]
 
-Fails if a bug goes unnoticed, or if the code that it replaces no longer exists.
+Fails if a bug goes unnoticed, or if the code that it replaces no longer exists. A seed or
+scenario counts only if it passes without the bug.
 """
 
+import contextlib
 import os
 import re
 import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Generator, Iterator
 from pathlib import Path
+
+EARLY_SEED_COUNT = 100
+# A description, and the program and arguments that repeat it.
+Failure = tuple[str, list[str]]
 
 # (name, file under src, original code, replacement)
 MUTATIONS = [
@@ -135,8 +142,8 @@ def run_command(*arguments: str | Path) -> subprocess.CompletedProcess[str]:
     )
 
 
-def list_failures(source_directory: Path, seed_count: int) -> list[str]:
-    """Builds the simulation, and returns the first failing seed, or else the failing scenarios."""
+def build_programs(source_directory: Path) -> Path:
+    """Builds the simulation, and returns the directory of its programs."""
     build_directory = source_directory / "build"
     core_count = str(len(os.sched_getaffinity(0)))
     for build in (
@@ -147,16 +154,41 @@ def list_failures(source_directory: Path, seed_count: int) -> list[str]:
     ):
         if build.returncode != 0:
             sys.exit(build.stdout)
-    command = [str(build_directory / "bin/simulate"), "--count", str(seed_count)]
+    return build_directory / "bin"
+
+
+def find_failing_seeds(programs: Path, seeds: range) -> Iterator[Failure]:
+    if not seeds:
+        return
+    command = [str(programs / "simulate"), "--seed", str(seeds.start), "--count", str(len(seeds))]
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-    ) as seeds:
-        for line in seeds.stdout or ():
-            if re.match(r"seed \d+ ", line):
-                seeds.kill()
-                return [line.rstrip()]
-    scenarios = run_command(build_directory / "bin/simulation_test", "--gtest_filter=Recovery*")
-    return re.findall(r"^\[  FAILED  \] (.*) \(\d+ ms\)", scenarios.stdout, re.MULTILINE)
+    ) as process:
+        try:
+            for line in process.stdout or ():
+                if match := re.match(r"seed (\d+) ", line):
+                    yield line.rstrip(), ["simulate", "--seed", match[1]]
+        finally:
+            process.kill()
+
+
+def find_failures(programs: Path, seed_count: int) -> Generator[Failure, None, None]:
+    """The scenarios precede most seeds, which take far longer."""
+    seeds = range(1, seed_count + 1)
+    yield from find_failing_seeds(programs, seeds[:EARLY_SEED_COUNT])
+    scenarios = run_command(programs / "simulation_test", "--gtest_filter=Recovery*-*KnownIssue*")
+    for name in re.findall(r"^\[  FAILED  \] (\S+) \(\d+ ms\)", scenarios.stdout, re.MULTILINE):
+        yield name, ["simulation_test", f"--gtest_filter={name}"]
+    yield from find_failing_seeds(programs, seeds[EARLY_SEED_COUNT:])
+
+
+def find_new_failure(programs: Path, original_programs: Path, seed_count: int) -> str | None:
+    """Returns the first failure that `original_programs` do not have too."""
+    with contextlib.closing(find_failures(programs, seed_count)) as failures:
+        for description, (program, *arguments) in failures:
+            if run_command(original_programs / program, *arguments).returncode == 0:
+                return description
+    return None
 
 
 def main() -> int:
@@ -167,6 +199,8 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as temporary_directory:
         copy = Path(temporary_directory) / "source"
         shutil.copytree(repository, copy, ignore=shutil.ignore_patterns("build*", ".git"))
+        original_programs = Path(temporary_directory) / "original"
+        shutil.copytree(build_programs(copy), original_programs)
         for name, relative_path, original, replacement in MUTATIONS:
             if not re.search(name_pattern, name):
                 continue
@@ -175,10 +209,10 @@ def main() -> int:
             if source.count(original) != 1:
                 sys.exit(f"{name}: {relative_path} does not contain {original!r} exactly once")
             path.write_text(source.replace(original, replacement))
-            failures = list_failures(copy, seed_count)
+            failure = find_new_failure(build_programs(copy), original_programs, seed_count)
             path.write_text(source)
-            missed_count += not failures
-            print(f"{name}: {failures[0] if failures else 'not detected'}", flush=True)
+            missed_count += failure is None
+            print(f"{name}: {failure or 'not detected'}", flush=True)
     return 1 if missed_count else 0
 
 
