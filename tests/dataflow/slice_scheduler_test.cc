@@ -31,7 +31,7 @@ TEST(SliceSchedulerTest, TrainingHasPriorityOnlyWhileFreshnessIsAtRisk) {
   EXPECT_EQ(RecordSlices(800ms, 10ms), "sssstsssst");
   EXPECT_EQ(RecordSlices(1s, 10ms), "tttsttttst");
   EXPECT_EQ(RecordSlices(999ms, 300ms), "sssstsssst");
-  EXPECT_EQ(RecordSlices(300ms, 1s), "sssstsssst");
+  EXPECT_EQ(RecordSlices(300ms, 1s, "stb", 12), "sssstbsssstb");
   EXPECT_EQ(RecordSlices(5s, 0s, "s"), "ssssssssss");
 }
 
@@ -50,6 +50,7 @@ TEST(SliceSchedulerTest, OverdueBulkRequestGetsTheShareOfTraining) {
   const std::string slices = RecordSlices(0s, 100ms, "stb", 240);
   EXPECT_EQ(std::ranges::count(slices, 's'), 160);
   EXPECT_EQ(std::ranges::count(slices, 'b'), 40);
+  EXPECT_EQ(RecordSlices(0s, 99ms, "stb", 210), RecordSlices(0s, 0s, "stb", 210));
 }
 
 }  // namespace
