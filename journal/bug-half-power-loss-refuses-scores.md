@@ -17,3 +17,4 @@
 - **Attempts.** Equal shares in an overdue step left 2 of 96 seeds, and a minimum of 750 ms left 3. No priority at all left none of 200, but nothing then protects a step that gets no empty step.
 - **Open.** About one seed in 100 still has a burst of timeouts (`KnownIssueLastServersLetScoresTimeOut`). In a traced one no commit gap reached 1 s, and another kept its burst with a threshold of 9 s.
   The cause is unknown. On 400 servers, commits stopped for 2.1 s and the scores were refused as stale. That has another cause, which the simulation does not show.
+  In 46 runs with 24 to 400 servers, the longest commit gap was 0.76 s, so the gap has no expected failure. They varied the cost model, the scoring load, and a loss at once or over up to 2 s.

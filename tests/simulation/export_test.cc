@@ -180,5 +180,43 @@ TEST(ExportTest, FailsOnceEveryReplicaOfAPartitionHasRestarted) {
   });
 }
 
+// Sends `request` again after each reply, until `end_time`.
+void ReadChunksUntil(Simulation& run, const wire::ExportRequest& request, TimePoint end_time) {
+  if (run.scheduler.now() >= end_time) return;
+  run.cluster.CallGateway(
+      run.cluster.topology().GetGateway(0), [=, &run](runtime::GatewayService& gateway) {
+        gateway.Export(request, [=, &run](const StatusOr<wire::ExportReply>& reply) {
+          ASSERT_EQ(reply.status(), OkStatus());
+          ReadChunksUntil(run, request, end_time);
+        });
+      });
+}
+
+// Open bug: journal/bug-export-delays-scores.md. Invert the test once it is fixed.
+TEST(ExportTest, KnownIssueScoresWaitBehindChunks) {
+  const auto scenario = [](Simulation& run) {
+    run.clients.set_producing(false);
+    wire::ExportRequest request;
+    request.set_action(wire::ExportRequest::READ);
+    request.set_export_id(CallExport(run, {}).value().export_id());
+    request.set_chunk_index(1);  // A full chunk of connections.
+    run.scheduler.RunFor(1s);
+    const auto measure_max_score_latency = [&](int concurrent_read_count) {
+      run.clients.TakeCounters();
+      for (int count = 0; count < concurrent_read_count; ++count) {
+        ReadChunksUntil(run, request, run.scheduler.now() + 400ms);
+      }
+      run.scheduler.RunFor(400ms);
+      return ToMilliseconds(run.clients.counters().max_score_latency);
+    };
+    const double idle_latency = measure_max_score_latency(0);
+    // The command's default: 4 threads with 2 reads each.
+    EXPECT_GT(measure_max_score_latency(8), 2 * idle_latency);
+  };
+  const CostModel costs{.max_speed_ratio = 1, .mean_stall_interval = 0s};
+  RunScenario({.partition_count = 1, .replica_count = 1, .gateway_count = 1, .costs = costs},
+              scenario, 1, [](uint64_t) { return MakeDenseModel(2, 130); });
+}
+
 }  // namespace
 }  // namespace neurocut::simulation

@@ -457,6 +457,29 @@ def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_pa
     assert get_cluster_id(cluster) == new_id
 
 
+class UnnoticedLossError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=UnnoticedLossError, reason="no node has evidence of a loss")
+def test_client_without_a_commit_token_notices_a_restored_directory(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    cluster_id = get_cluster_id(cluster)
+    cluster.stop()
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.directory, tmp_path / "old"], check=True)
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(0, ROWS_PER_BATCH))
+    cluster.stop()
+    shutil.rmtree(cluster.directory)
+    (tmp_path / "old").rename(cluster.directory)
+    cluster.start()
+    gateway = cluster.get_gateway()
+    response = gateway.send_until_decided("/v1/score", {"transactions": PROBE_ROWS})
+    assert gateway.get_status()["applied_rows"] == 0
+    if response.status_code == 200 and get_cluster_id(cluster) == cluster_id:
+        raise UnnoticedLossError(response)
+
+
 def test_client_notices_the_loss_after_many_elections(start_cluster, tmp_path):
     cluster = start_cluster(servers=1)
     with Client(cluster.list_urls()) as client, Client(cluster.list_urls()) as idle_client:
