@@ -16,5 +16,9 @@
   With 6,000 instead of 2,400 training rows a second, six runs each had no stale score or timeout; the five that reported a gap had 783 to 1,396 ms before, and 929 to 1,198 ms after.
 - **Attempts.** Equal shares in an overdue step left 2 of 96 seeds, and a minimum of 750 ms left 3. No priority at all left none of 200, but nothing then protects a step that gets no empty step.
 - **Open.** About one seed in 100 still has a burst of timeouts (`KnownIssueLastServersLetScoresTimeOut`). In a traced one no commit gap reached 1 s, and another kept its burst with a threshold of 9 s.
-  The cause is unknown. On 400 servers, commits stopped for 2.1 s and the scores were refused as stale. That has another cause, which the simulation does not show.
+  In seed 82, a group's last server completes 36 passes a second, because each costs a slice of 22 ms whatever its rows. The gateways send more, of 1 to 3 rows each, and its queue grows to 1.7 s:
+  the interval between passes grows only linearly with the passes in flight.
+  With an interval that doubles instead, a search of 200 s from seed 82 on found no burst. That change was not kept. Passes that wait for a paused server, or a bulk backlog, would delay
+  all new requests far longer, and it changes the latency of every cluster, which was not measured.
+  On 400 servers, commits stopped for 2.1 s and the scores were refused as stale. That has another cause, which the simulation does not show.
   In 46 runs with 24 to 400 servers, the longest commit gap was 0.76 s, so the gap has no expected failure. They varied the cost model, the scoring load, and a loss at once or over up to 2 s.
