@@ -17,6 +17,9 @@ from harness.tables import (
     make_table,
     write_table,
 )
+from harness.workload import PAYMENT_MODEL
+from test_changed_fields import export_edited_model
+from test_train_once import Trainer
 
 STORED_DIRECTORY = Path(__file__).parent / "stored/files"
 
@@ -179,3 +182,55 @@ def test_the_advice_for_an_edited_file_does_not_call_the_first_run_new(tables, t
     # A window that starts within the appended rows has none of the first run.
     assert train_rows(append_rows(tables["plain"], 70)[320:]) == (1, 0)
     assert "train lines 32 to 51 as a separate file." in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("release", ["69dee94"])
+@pytest.mark.parametrize(
+    "edit",
+    [
+        ("[defaults]\nversion = 1", "[defaults]\nversion = 3"),
+        pytest.param(
+            ('"customer"', '"customer", "country"'),
+            marks=pytest.mark.xfail(
+                strict=True, raises=RowsLearnedTwiceError, reason="its id hashes the old fields"
+            ),
+        ),
+    ],
+)
+def test_a_stored_file_is_learned_once_after_an_edit_of_the_export(
+    cluster, tables, start_cluster, tmp_path, edit
+):
+    model = export_edited_model(cluster, tmp_path / "export", *edit)
+    trainer = Trainer(start_cluster(model=model, servers=1), tmp_path)
+    expected_row_count = trainer.count_applied_rows() + 50
+    result = trainer.train_rows(
+        [row | {"country": "KE"} for row in append_rows(tables["plain"], 50)], check=False
+    )
+    check_row_count(trainer.count_applied_rows(), expected_row_count)
+    assert trainer.count_applied_rows() == expected_row_count, result.stderr
+
+
+@pytest.mark.parametrize(
+    "producer",
+    [
+        {"producer_id": "file-2d5896a9ee333917fadb18e698c7a27b"},
+        {
+            "producer_id": "file-0e0d9856c16bdda6f8d7bbd22f6e5729",
+            "producer_metadata": "00000000000000026ee8d8049c59b732",
+            "only_if_first": True,
+        },
+    ],
+    ids=["69dee94", "d6211c7"],
+)
+def test_a_column_that_the_releases_did_not_match_hides_no_file(start_cluster, tmp_path, producer):
+    """`producer` is what each release stored for this file."""
+    model = tmp_path / "country.toml"
+    model.write_text("defaults.version = 1\n" + PAYMENT_MODEL.replace("terminal", "país"))
+    trainer = Trainer(start_cluster(model=model, servers=1), tmp_path)
+    rows = [{"customer": "c1", "amount": 1}, {"customer": "c2", "amount": 2}]
+    batch = producer | {"sequence": 0, "transactions": rows, "labels": [0, 1]}
+    trainer.cluster.get_gateway().train_batch(batch)
+    trainer.path.write_text("CUSTOMER,PAÍS,AMOUNT,FRAUD\nc1,KE,1,0\nc2,UG,2,1\nc3,TZ,3,0\n")
+    for _ in range(2):
+        trainer.train_file(trainer.path)
+        assert trainer.count_applied_rows() == 3

@@ -1,5 +1,7 @@
 #include "tools/client/column_map.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -9,6 +11,7 @@
 #include "model/categories.h"
 #include "model/timestamps.h"
 #include "tools/client/cell_text.h"
+#include "tools/client/row_identity.h"
 
 namespace neurocut::tools {
 namespace {
@@ -21,6 +24,12 @@ constexpr uint64_t kMinRenamedRowCount = 10;
 
 std::string JoinNames(const auto& names) {
   return fmt::to_string(fmt::join(names | std::views::transform(api::QuoteExcerpt), ", "));
+}
+
+bool EqualsIgnoringAsciiCase(std::string_view column, const std::string& name) {
+  return column == name ||
+         absl::EqualsIgnoreCase(absl::StripAsciiWhitespace({column.data(), column.size()}),
+                                absl::StripAsciiWhitespace(name));
 }
 
 Status MakeDuplicateError(std::string_view name) {
@@ -50,6 +59,7 @@ ColumnMap::ColumnMap(TableOptions options)
   names_.insert(names_.end(), options_.features.numeric.begin(), options_.features.numeric.end());
   if (!options_.label_column.empty()) names_.push_back(options_.label_column);
   slot_occurrences_.resize(names_.size());
+  is_case_folded_.resize(names_.size());
   next_slots_.resize(names_.size() + 1);
   for (size_t slot = 0; slot < names_.size(); ++slot) {
     exact_slots_.emplace(names_[slot], slot);
@@ -81,6 +91,7 @@ StatusOr<ColumnUse> ColumnMap::AddColumn(std::string_view column) {
     if (!slot_occurrences_[*use.slot].AddLine(line_number_)) {
       return MakeDuplicateError(names_[*use.slot]);
     }
+    is_case_folded_[*use.slot] = !EqualsIgnoringAsciiCase(column, names_[*use.slot]);
     has_field_ |= *use.slot < field_count_;
   }
   for (size_t index = 0; index < id_occurrences_.size() && !use.id_index; ++index) {
@@ -164,10 +175,16 @@ void ColumnMap::StartRow(uint64_t line_number, TableRow& row) const {
   row.nested_keys.clear();
   row.nested_cells.clear();
   row.decimal_comma_slots.clear();
+  row.case_folded_slots.clear();
+  row.field_text_hash = 0;
   row.line_number = line_number;
 }
 
 Status ColumnMap::SetCell(size_t slot, std::string_view text, TableRow& row) {
+  if (slot < field_count_) {
+    if (is_case_folded_[slot]) row.case_folded_slots.push_back(slot);
+    if (options_.keeps_other_cells) row.field_text_hash += HashCellText(names_[slot], text);
+  }
   const Status status = ConvertCell(slot, text, row);
   return status.ok() ? OkStatus() : AddContext(status, "column " + api::QuoteExcerpt(names_[slot]));
 }

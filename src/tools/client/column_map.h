@@ -87,6 +87,7 @@ class ColumnMap {
   LabelParser labels_;
   // By slot, the first timestamp. Empty once the column has had one that is not rounded.
   absl::flat_hash_map<size_t, std::string> first_rounded_times_;
+  std::vector<bool> is_case_folded_;  // By slot, for the current header or object.
   std::vector<Occurrences> slot_occurrences_;
   std::vector<Occurrences> id_occurrences_;
   std::vector<std::pair<std::string, Occurrences>> ignored_columns_;

@@ -153,10 +153,12 @@ StatusOr<KnownParts> FollowAllParts(BlockingClient& client, RowSpool& spool, boo
 StatusOr<KnownParts> FindDerivedParts(BlockingClient& client, RowSpool& spool,
                                       const ModelDescription& model, bool has_windows) {
   ASSIGN_OR_RETURN(KnownParts known, FollowAllParts(client, spool, has_windows, {}));
-  // The first release had the first defaults, and exports keep those.
+  // The first release had the first defaults, and exports keep those. An export also states
+  // canonical_categories, which therefore outlasts an edit of defaults.version.
+  const bool has_first_defaults = model.defaults_version == model::kFirstDefaultsVersion ||
+                                  (model.features && !model.features->has_canonical_categories);
   const uint64_t min_row_count =
-      std::max(known.GetEndRowIndex() + 1,
-               model.defaults_version == model::kFirstDefaultsVersion ? 0 : spool.row_count());
+      std::max(known.GetEndRowIndex() + 1, has_first_defaults ? 0 : spool.row_count());
   ASSIGN_OR_RETURN(auto whole_file, FindWholeFilePart(client, spool, min_row_count));
   if (!whole_file) return known;
   return FollowAllParts(client, spool, has_windows, {*std::move(whole_file)});

@@ -23,6 +23,7 @@ struct Spelling {
   std::string_view time_format;  // For absl::FormatTime.
   std::string_view true_text;
   std::string_view false_text;
+  bool omits_case_folded_fields = false;  // Neither release matched their columns.
 };
 
 // The second release made booleans canonical, and the first had no timestamps.
@@ -43,6 +44,9 @@ Status ReadRespelledRow(RowSpool& spool, uint64_t row_index, const Spelling& spe
   RETURN_IF_ERROR(spool.ReadRow(row_index, row));
   for (const size_t slot : row.decimal_comma_slots)
     std::ranges::replace(row.values[slot], '.', ',');
+  if (spelling.omits_case_folded_fields) {
+    for (const size_t slot : spool.case_folded_slots()) row.values[slot].clear();
+  }
   const model::FeatureSettings& features = spool.options().features;
   for (size_t slot = 0; slot < features.categorical.size(); ++slot) {
     std::string& text = row.values[slot];
@@ -136,9 +140,19 @@ class PrefixHashes {
   std::vector<Hash128> hashes_ = {Hash128()};  // By row count.
 };
 
-std::span<const Spelling> ListTimeSpellings(const RowSpool& spool) {
+// Returns `spellings`, and each of them without the case-folded fields, if `spool` has any.
+std::vector<Spelling> ExpandSpellings(const RowSpool& spool, std::span<const Spelling> spellings) {
+  std::vector<Spelling> expanded(spellings.begin(), spellings.end());
+  if (spool.case_folded_slots().empty()) return expanded;
+  for (const Spelling& spelling : spellings)
+    expanded.emplace_back(spelling).omits_case_folded_fields = true;
+  return expanded;
+}
+
+std::vector<Spelling> ListTimeSpellings(const RowSpool& spool) {
   const bool has_timestamps = spool.options().features.timestamp_count > 0;
-  return std::span(kTimeSpellings).first(has_timestamps ? kTimeSpellings.size() : 1);
+  return ExpandSpellings(
+      spool, std::span(kTimeSpellings).first(has_timestamps ? kTimeSpellings.size() : 1));
 }
 
 StatusOr<ReleasedParts> FollowParts(BlockingClient& client, PrefixHashes hashes, RowInterval rows) {
@@ -220,7 +234,7 @@ StatusOr<std::optional<FilePart>> FindWholeFilePart(BlockingClient& client, RowS
                                                     uint64_t min_row_count) {
   std::optional<FilePart> found;
   std::vector<Hash128> searched_hashes;  // Of the whole spool, in each spelling so far.
-  for (const Spelling& spelling : kBooleanSpellings) {
+  for (const Spelling& spelling : ExpandSpellings(spool, kBooleanSpellings)) {
     if (min_row_count > spool.row_count()) break;
     ASSIGN_OR_RETURN(std::vector<Hash128> hashes,
                      ComputeTextHashes(spool, spelling, min_row_count));

@@ -36,6 +36,13 @@ uint64_t HashFields(const TableRow& row, const TableOptions& options);
 // 300.25 as 300.2 to CSV. Those may be different amounts, so a match must not skip a row.
 uint64_t HashRowAsFloat16(const TableRow& row, const TableOptions& options);
 
+// Returns 0 for an empty `text`.
+uint64_t HashCellText(std::string_view column, std::string_view text);
+
+// Of the unconverted cells of all columns but the label, whichever of them are fields. Returns 0
+// for raw inputs.
+uint64_t HashRowTexts(const TableRow& row, const TableOptions& options);
+
 // Of the columns that are neither fields nor the label, such as transaction ids.
 struct OtherColumnHashes {
   uint32_t has_values = 0;

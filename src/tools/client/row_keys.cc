@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "runtime/producer_metadata.h"
 #include "tools/client/json_response.h"
+#include "tools/client/sampled_keys.h"
 
 namespace neurocut::tools {
 namespace {
@@ -51,8 +52,8 @@ uint64_t ComputeProgressKey(uint64_t tag, uint64_t level) {
   return HashBytes(ViewBytes(std::array{tag, level}), HashBytes("progress level"));
 }
 
-StatusOr<std::vector<uint64_t>> FetchTags(BlockingClient& client, std::span<const uint64_t> keys,
-                                          uint64_t excluded_tag = 0) {
+StatusOr<std::vector<uint64_t>> SendTagQuery(BlockingClient& client, std::span<const uint64_t> keys,
+                                             uint64_t excluded_tag) {
   const std::string body =
       fmt::format(R"({{"row_keys":"{}","excluded_row_tag":"{}"}})", api::FormatHexIntegers(keys),
                   api::FormatHexIntegers(std::array{excluded_tag}));
@@ -92,7 +93,7 @@ StatusOr<std::vector<TaggedRow>> SelectStoredRows(BlockingClient& client,
       keys.push_back(get_key(index));
       if (keys.size() < runtime::kMaxQueriedRowKeyCount && index + 1 < rows.back().end) continue;
       ASSIGN_OR_RETURN(const std::vector<uint64_t> tags,
-                       FetchTags(client, keys, own_parts.excluded_tag));
+                       SendTagQuery(client, keys, own_parts.excluded_tag));
       for (size_t offset = 0; offset < tags.size(); ++offset) {
         if (tags[offset] == 0 ||
             own_parts.producer_id_hashes.contains(tags[offset] >> kRowCountBits))
@@ -348,6 +349,18 @@ uint64_t ComputePartTag(const std::string& producer_id, uint64_t row_count) {
          std::min<uint64_t>(row_count, UINT32_MAX);
 }
 
+StatusOr<std::vector<uint64_t>> FetchTags(BlockingClient& client, std::span<const uint64_t> keys) {
+  std::vector<uint64_t> all_tags;
+  while (!keys.empty()) {
+    const size_t key_count = std::min<size_t>(keys.size(), runtime::kMaxQueriedRowKeyCount);
+    ASSIGN_OR_RETURN(const auto tags,
+                     SendTagQuery(client, keys.first(key_count), /*excluded_tag=*/0));
+    std::ranges::copy(tags, std::back_inserter(all_tags));
+    keys = keys.subspan(key_count);
+  }
+  return all_tags;
+}
+
 StatusOr<bool> HasAllRowKeys(BlockingClient& client, const std::string& producer_id) {
   ASSIGN_OR_RETURN(const auto tags, FetchTags(client, std::array{ComputePartKey(producer_id)}));
   return tags.front() != 0;
@@ -391,8 +404,10 @@ std::string FileRowKeys::FormatBatchMembers(const FilePart& part,
     VisitRowKeys(spool_, index, add_key);
     add_key(anchors_.window_hashes()[index]);
   }
-  // At most one key exceeds the limit: that of a window, whose rows adjacent windows cover too.
-  if (keys.size() > runtime::kMaxRowKeysPerRow * row_indices.size()) keys.pop_back();
+  for (const uint64_t index : row_indices)
+    std::ranges::for_each(ListSampledKeys(spool_, index), add_key);
+  // Only sampled keys exceed the limit, and that of one window, whose rows adjacent windows cover.
+  keys.resize(std::min(keys.size(), runtime::kMaxRowKeysPerRow * row_indices.size()));
   return fmt::format(
       R"("row_keys":"{}","row_tag":"{}","unique_key_count":{},"unique_after_version":{})",
       api::FormatHexIntegers(keys), api::FormatHexIntegers(std::array{tag}), unique_key_count,

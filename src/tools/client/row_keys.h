@@ -41,6 +41,9 @@ struct RowSearch {
 
 uint64_t ComputePartTag(const std::string& producer_id, uint64_t row_count);
 
+// Returns the tag of the oldest batch with each key, or 0.
+StatusOr<std::vector<uint64_t>> FetchTags(BlockingClient& client, std::span<const uint64_t> keys);
+
 // Whether the cluster still has the keys of all applied batches of a part.
 StatusOr<bool> HasAllRowKeys(BlockingClient& client, const std::string& producer_id);
 

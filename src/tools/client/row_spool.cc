@@ -137,6 +137,9 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader, uint64_t max_row_c
     spool.row_keys_.push_back({field_hash, ComputeRowKey(field_hash, other_hashes.all),
                                ComputeRowKey(field_hash, other_hashes.top_level),
                                millisecond_hash});
+    spool.row_keys_.back().texts = HashRowTexts(reader.table_row(), spool.options_);
+    for (const size_t slot : reader.table_row().case_folded_slots)
+      spool.case_folded_slots_.insert(slot);
     other_value_hashes.push_back(other_hashes.all);
     if (time_hash != 0) time_hashes.push_back(time_hash);
     if (other_hashes.all != 0) id_hashes.push_back(time_hash + other_hashes.all);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -39,6 +40,7 @@ class RowSpool {
     uint64_t top_level_columns = 0;  // `columns` without the values in JSON objects and arrays.
     uint64_t timestamps = 0;         // In milliseconds, whereas the other keys have seconds.
     uint64_t id_columns = 0;         // The fields and the columns of IdColumnFinder.
+    uint64_t texts = 0;              // HashRowTexts.
   };
 
   // Reads `reader` to its end, or its first `max_row_count` rows.
@@ -51,6 +53,8 @@ class RowSpool {
   size_t max_json_size() const { return max_json_size_; }
   // That of the last TableRow.
   bool may_be_truncated() const { return may_be_truncated_; }
+  // The union of those of each TableRow.
+  const std::set<size_t>& case_folded_slots() const { return case_folded_slots_; }
   // HashRowAsFloat16 of each row.
   std::span<const uint64_t> row_hashes() const { return row_hashes_; }
   std::span<const RowKeys> row_keys() const { return row_keys_; }
@@ -60,6 +64,7 @@ class RowSpool {
   bool has_row_ids() const { return has_row_ids_; }
   // The same without the values in JSON objects and arrays.
   bool has_top_level_ids() const { return has_top_level_ids_; }
+  bool has_distinct_timestamps() const { return has_distinct_timestamps_; }
   // For a file with ids: whether this row has one, and not just empty cells in those columns.
   bool HasIdValue(uint64_t row_index) const;
   // Like has_row_ids, but later repeats of the first `prefix_row_count` rows do not count against
@@ -93,6 +98,7 @@ class RowSpool {
   std::string buffer_;
   std::vector<uint64_t> row_hashes_;
   std::vector<RowKeys> row_keys_;
+  std::set<size_t> case_folded_slots_;
   IdColumnFinder id_column_finder_;
   RankedColumns ranked_columns_;
   bool has_composite_ids_ = false;  // A row needs no value in an id column to have an id.

@@ -53,6 +53,10 @@ struct TableRow {
   std::vector<std::string> values;
   // The categorical values that have a point where the file has a decimal comma.
   std::vector<size_t> decimal_comma_slots;
+  // The fields whose column matches only by Unicode case folding, which earlier releases lacked.
+  std::vector<size_t> case_folded_slots;
+  // The sum of HashCellText of the fields' unconverted cells. Requires keeps_other_cells.
+  uint64_t field_text_hash = 0;
   bool label = false;
   uint64_t line_number = 0;
   // The input ends in this row, without a line feed, and a part of its last cell would be valid.

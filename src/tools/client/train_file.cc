@@ -7,6 +7,7 @@
 #include "api/http/json_text.h"
 #include "tools/client/part_sender.h"
 #include "tools/client/released_prefix.h"
+#include "tools/client/sampled_keys.h"
 #include "tools/client/train_checks.h"
 
 namespace neurocut::tools {
@@ -336,6 +337,9 @@ class Trainer {
     });
     Status status = CheckOverlaps(client_, spool_, known_, std::move(overlaps), matches);
     if (status.ok()) status = CheckAmbiguousRows(spool_, known_, ListUnsentRows(), matches);
+    if (status.ok() && !known_.name) {
+      status = CheckSampledRows(client_, spool_, {known_.GetEndRowIndex(), spool_.row_count()});
+    }
     has_overlap_ = absl::IsAlreadyExists(status);
     return status;
   }
