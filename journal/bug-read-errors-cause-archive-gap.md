@@ -16,4 +16,4 @@ Every read includes the files that were unreadable at the start.
 **Cost.** If the archive lacks a step that no controller has, and a file that may hold it has a bad sector, each run takes 20 s longer and refuses to lower the limit.
 `--follow` then reads that file every 5 s.
 
-**Not changed.** From the code, `RetainedLogRepairer` still counts such a peer as read, until its controller's next start. Otherwise one bad sector would keep a controller `lagging`.
+A new disk's copy had [the same mistake](bug-retained-copy-skips-unreadable-steps.md).

@@ -19,13 +19,15 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 2;  // Format 1 has no previous_copy.
 constexpr char kStateFileName[] = "gate";
+constexpr char kUnreadableFileName[] = "gate.unreadable";
 constexpr char kTemporaryFileName[] = "gate.tmp";
 constexpr std::array kMemberDirectories = {"member-a", "member-b"};
 constexpr uint64_t kMaxStateFileBytes = 16 << 20;
 // etcd's segment size. It preallocates its own WAL files, which keeps metadata out of each fsync.
 constexpr off_t kWalFileBytes = 64'000'000;
 constexpr int kSyncSampleCount = 3;
-// A promise overwrites a damaged state file, so a read error counts as damage only after this long.
+// A new member erases the copy of a damaged disk, so a read error counts as damage only after this
+// long.
 constexpr std::chrono::seconds kReadErrorTimeout = 30s;
 
 Status MakeFileError(const std::filesystem::path& path, int error_number) {
@@ -89,6 +91,23 @@ MemberStorage::~MemberStorage() {
   if (lock_descriptor_ >= 0) close(lock_descriptor_);
 }
 
+StatusOr<std::optional<gate::StateFile>> MemberStorage::ParseState(
+    const std::string& content) const {
+  const std::string path = path_ / kStateFileName;
+  gate::StateFile state;
+  const auto bytes = StripChecksum(content);
+  if (!bytes.ok() || !state.ParseFromString(*bytes)) return std::nullopt;
+  if (state.format_version() == 0 || state.format_version() > kFormatVersion) {
+    return MakeError(StatusCode::kInvalidArgument, "{} has format version {}; expected {}", path,
+                     state.format_version(), kFormatVersion);
+  }
+  if (state.cluster_id() != cluster_id_) {
+    return MakeError(StatusCode::kInvalidArgument, "{} belongs to cluster {}; expected {}", path,
+                     state.cluster_id(), cluster_id_);
+  }
+  return state;
+}
+
 Status MemberStorage::LoadState() {
   state_.Clear();
   damage_ = OkStatus();
@@ -104,22 +123,40 @@ Status MemberStorage::LoadState() {
     }));
   } else if (!content.ok() && !absl::IsDataLoss(content.status())) {
     return content.status();
-  } else if (const auto bytes = StripChecksum(content.value_or(""));
-             !bytes.ok() || !state_.ParseFromString(*bytes)) {
-    state_.Clear();
+  } else {
+    ASSIGN_OR_RETURN(const auto state, ParseState(content.value_or("")));
     state_.set_was_damaged(true);
-  } else if (state_.format_version() == 0 || state_.format_version() > kFormatVersion) {
-    return MakeError(StatusCode::kInvalidArgument, "{} has format version {}; expected {}", path,
-                     state_.format_version(), kFormatVersion);
-  } else if (state_.cluster_id() != cluster_id_) {
-    return MakeError(StatusCode::kInvalidArgument, "{} belongs to cluster {}; expected {}", path,
-                     state_.cluster_id(), cluster_id_);
+    if (state) state_ = *state;
   }
   if (state_.was_damaged()) {
     damage_ = MakeError(StatusCode::kDataLoss,
                         "{} was missing, unreadable or had a checksum mismatch", path);
   }
   return OkStatus();
+}
+
+// While the state is marked as damaged, no member has run since the kept file was written, so that
+// file lacks only the later promises.
+Status MemberStorage::PreserveUnreadableState() {
+  if (!state_.was_damaged()) return RemoveUnreadableState();
+  const auto content = directory_->ReadFile(kUnreadableFileName, 0, kMaxStateFileBytes);
+  if (first_read_error_time_ != kDistantFuture) {
+    if (!absl::IsNotFound(content.status())) return OkStatus();
+    RETURN_IF_ERROR(directory_->RenameFile(kStateFileName, kUnreadableFileName));
+    return StoreState(state_);
+  }
+  ASSIGN_OR_RETURN(auto state, ParseState(content.value_or("")));
+  if (!state) return OkStatus();
+  state->set_promised_ballot(std::max(state->promised_ballot(), state_.promised_ballot()));
+  RETURN_IF_ERROR(StoreState(*state));
+  if (!state_.was_damaged()) damage_ = OkStatus();
+  return RemoveUnreadableState();
+}
+
+Status MemberStorage::RemoveUnreadableState() {
+  if (absl::IsNotFound(directory_->GetFileSize(kUnreadableFileName).status())) return OkStatus();
+  RETURN_IF_ERROR(directory_->RemoveFile(kUnreadableFileName));
+  return directory_->Sync();
 }
 
 Status MemberStorage::StoreState(const gate::StateFile& state) {
@@ -145,6 +182,7 @@ StatusOr<gate::DiskState> MemberStorage::Promise(uint64_t ballot) {
     return MakeError(StatusCode::kUnavailable, "{} is unreadable; it counts as damaged after {} s",
                      (path_ / kStateFileName).string(), kReadErrorTimeout.count());
   }
+  RETURN_IF_ERROR(PreserveUnreadableState());
   if (ballot > state_.promised_ballot()) {
     gate::StateFile state = state_;
     state.set_promised_ballot(ballot);
@@ -173,6 +211,7 @@ StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
     std::optional<uint64_t> learner_id) {
   gate::StateFile state;
   if (copy_) *state.mutable_previous_copy() = *std::exchange(copy_, std::nullopt);
+  RETURN_IF_ERROR(RemoveUnreadableState());
   RETURN_IF_ERROR(RemoveUnusedMembers());
   state.set_promised_ballot(state_.promised_ballot());
   *state.mutable_generation() = generation;
@@ -188,6 +227,7 @@ StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
   RETURN_IF_ERROR(WriteFirstWalFile(wal_path, wal));
   ASSIGN_OR_RETURN(member.sync_latency, MeasureSyncLatency());
   RETURN_IF_ERROR(StoreState(state));
+  first_read_error_time_ = kDistantFuture;
   RETURN_IF_ERROR(RemoveUnusedMembers());
   // This reuses the old member's space, so that a controller restarts on a nearly full disk.
   RETURN_IF_ERROR(PreallocateWalFile(wal_path, std::ssize(wal)));

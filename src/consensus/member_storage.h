@@ -46,7 +46,12 @@ class MemberStorage {
  private:
   MemberStorage() = default;
 
+  // Returns nothing if `content` is damaged.
+  StatusOr<std::optional<gate::StateFile>> ParseState(const std::string& content) const;
   Status LoadState();
+  // Keeps an unreadable state file under another name, and restores it once it is readable.
+  Status PreserveUnreadableState();
+  Status RemoveUnreadableState();
   Status StoreState(const gate::StateFile& state);
   Status RemoveUnusedMembers();
   StatusOr<Duration> MeasureSyncLatency();

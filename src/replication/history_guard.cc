@@ -37,8 +37,13 @@ std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_vi
 }
 
 // A damaged file counts as absent. The other controllers and the witness have the same evidence.
-std::optional<wire::LostCommit> HistoryGuard::ReadLostCommit(runtime::Directory& directory) {
+// A read error is returned, because a shared volume can give it on every node at once.
+StatusOr<std::optional<wire::LostCommit>> HistoryGuard::ReadLostCommit(
+    runtime::Directory& directory) {
   const auto block = storage::ReadBlock(directory, kFileName, storage::kFirstBlockOffset);
+  if (storage::IsBlockReadError(block.status())) return block.status();
+  if (!absl::IsNotFound(block.status()) && !absl::IsDataLoss(block.status()))
+    RETURN_IF_ERROR(block.status());
   wire::LostCommit lost_commit;
   if (!block.ok() || !lost_commit.ParseFromString(block->payload)) return std::nullopt;
   return lost_commit;
@@ -53,8 +58,10 @@ HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::Consensus
       directory_(directory),
       cluster_id_(std::move(cluster_id)),
       accepted_cluster_id_(std::move(accepted_cluster_id)),
-      lost_commit_(ReadLostCommit(directory)),
       check_times_(environment.topology().node_count(), kDistantPast) {
+  const auto lost_commit = ReadLostCommit(directory);
+  if (!lost_commit.ok()) environment_.Halt(lost_commit.status());
+  lost_commit_ = lost_commit.value_or(std::nullopt);
   if (!lost_commit_) return;
   ObserveClaim(GetClaim(*lost_commit_));
   environment_.Log(runtime::Severity::kWarning, DescribeStop());

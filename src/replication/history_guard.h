@@ -29,7 +29,7 @@ std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_vi
 class HistoryGuard {
  public:
   // Blocks. A missing or damaged file gives no value.
-  static std::optional<wire::LostCommit> ReadLostCommit(runtime::Directory& directory);
+  static StatusOr<std::optional<wire::LostCommit>> ReadLostCommit(runtime::Directory& directory);
 
   // The reference arguments must outlive this object. `cluster_id` is that of the cluster file.
   // `accepted_cluster_id` is that of --accept-lost-commits, or empty. Blocks while it reads a

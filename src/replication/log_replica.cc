@@ -251,7 +251,7 @@ void LogReplica::CheckUnreadableBlocksIfDue() {
   next_block_check_time_ = kDistantFuture;
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,
-      [this] { return files_.CheckUnreadableBlocks(); },
+      [this, version] { return files_.CheckUnreadableBlocks(version); },
       [this](const Status& status) {
         next_block_check_time_ = environment_.GetTime() + kBlockCheckInterval;
         if (!status.ok()) environment_.Halt(status);
@@ -265,7 +265,7 @@ void LogReplica::WriteQueuedBlocks() {
   auto blocks = std::make_shared<std::vector<storage::LogBlock>>(std::exchange(queued_blocks_, {}));
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,
-      [this, blocks] { return files_.Append(*blocks); },
+      [this, blocks, limit = GetRetentionLimit()] { return files_.Append(*blocks, limit); },
       [this, blocks, keys = std::exchange(queued_keys_, {})](
           StatusOr<std::vector<storage::LogLocation>> locations) {
         if (!locations.ok()) {

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kWriteRetryInterval = 60s;
 constexpr int kMaxConsecutiveReadErrorCount = 3;
+constexpr Duration kMinRereadDelay = 2s;
+constexpr Duration kMaxRereadDelay = 60s;
 
 }  // namespace
 
@@ -26,7 +28,14 @@ bool RetainedLogRepairer::IsReadable(NodeId controller) const {
 }
 
 bool RetainedLogRepairer::is_incomplete() const {
-  return HasRetentionLimit() && (!has_started_ || !unread_sources_.empty());
+  if (!HasRetentionLimit()) return false;
+  if (!has_started_ || unread_sources_.size() > rereads_.size()) return true;
+  if (rereads_.empty()) return false;
+  // One bad sector must not keep the other controllers lagging. The oldest steps count as expired
+  // if a peer without I/O errors lacks them too.
+  const bool has_intact_peer = rereads_.size() + 1 < environment_.topology().controller_count;
+  return std::ranges::any_of(
+      missing_versions_, [&](const auto& range) { return range.second > 0 || !has_intact_peer; });
 }
 
 TimePoint RetainedLogRepairer::Advance(bool has_current_head) {
@@ -40,6 +49,7 @@ TimePoint RetainedLogRepairer::Advance(bool has_current_head) {
     has_started_ = true;
     if (!HasRetentionLimit()) return kDistantFuture;
     missing_versions_ = {{version->value(), 0}};
+    rereads_.clear();
     unread_sources_ = environment_.topology().ListControllers();
     std::iter_swap(unread_sources_.begin(),
                    std::ranges::find(unread_sources_, environment_.self()));
@@ -53,15 +63,15 @@ TimePoint RetainedLogRepairer::Advance(bool has_current_head) {
   }
   if (source_ && ((has_timed_out && !IsReadable(source_->node)) || !HasRetentionLimit() ||
                   source_->error_count >= kMaxConsecutiveReadErrorCount)) {
-    // The other sources come first.
-    std::erase(unread_sources_, source_->node);
-    unread_sources_.push_back(source_->node);
     FinishSource(/*is_at_end=*/false);
     return kDistantFuture;
   }
   if (!source_) {
-    const auto node =
-        std::ranges::find_if(unread_sources_, [this](NodeId other) { return IsReadable(other); });
+    const auto node = std::ranges::find_if(unread_sources_, [this](NodeId other) {
+      const auto reread = rereads_.find(other);
+      return IsReadable(other) &&
+             (reread == rereads_.end() || environment_.GetTime() >= reread->second.time);
+    });
     if (node == unread_sources_.end() || !HasRetentionLimit()) return kDistantFuture;
     source_ = Source{.node = *node};
   }
@@ -123,7 +133,11 @@ void RetainedLogRepairer::HandleBlocks(const wire::LogReadReply& reply) {
   next_request_time_ = kDistantPast;
   source_->cursor = reply.cursor();
   std::vector<storage::LogBlock> blocks = TakeMissingBlocks(reply);
-  if (source_->node == environment_.self()) blocks.clear();
+  if (source_->node == environment_.self()) {
+    blocks.clear();
+  } else if (reply.has_durable_version() && reply.durable_version() == 0) {
+    source_->has_skipped_blocks = true;
+  }
   has_running_job_ = true;
   log_.WriteRetainedFiles(
       [blocks = std::move(blocks)](storage::LogFiles& files) { return files.StageCopies(blocks); },
@@ -201,15 +215,34 @@ void RetainedLogRepairer::RemoveMissingVersion(uint64_t version) {
 
 void RetainedLogRepairer::FinishSource(bool is_at_end) {
   const NodeId node = source_->node;
+  const bool has_skipped_blocks = source_->has_skipped_blocks;
+  // The other sources come first.
+  std::erase(unread_sources_, node);
+  unread_sources_.push_back(node);
   source_.reset();
   request_id_ = 0;
   has_running_job_ = true;
   log_.WriteRetainedFiles([](storage::LogFiles& files) { return files.RetainCopies(); },
-                          [this, node, is_at_end](const Status& status) {
+                          [this, node, is_at_end, has_skipped_blocks](const Status& status) {
                             has_running_job_ = false;
                             if (!status.ok()) return HandleWriteError(status);
-                            if (is_at_end) std::erase(unread_sources_, node);
+                            if (!is_at_end) return;
+                            if (has_skipped_blocks) return ScheduleReread(node);
+                            rereads_.erase(node);
+                            std::erase(unread_sources_, node);
                           });
+}
+
+void RetainedLogRepairer::ScheduleReread(NodeId peer) {
+  if (!rereads_.contains(peer)) {
+    environment_.Log(
+        runtime::Severity::kWarning,
+        fmt::format("cannot read the retained log of {} completely: its disk gives I/O errors",
+                    environment_.topology().GetName(peer)));
+  }
+  Reread& reread = rereads_[peer];
+  reread.delay = std::clamp(2 * reread.delay, kMinRereadDelay, kMaxRereadDelay);
+  reread.time = environment_.GetTime() + reread.delay;
 }
 
 // Recovery needs none of these files, so the controller keeps running, and starts again later.

@@ -14,7 +14,8 @@ namespace neurocut::replication {
 
 // LogRepairer fetches only what recovery needs. If an archive has set a retention limit, this
 // copies the older steps that a peer has and this disk lacks, so that replacing the controllers'
-// disks in turn loses none. Each process reads its own files and then each peer's, once.
+// disks in turn loses none. Each process reads its own files and then each peer's, once, or
+// until no I/O error hides a block.
 class RetainedLogRepairer {
  public:
   // The reference arguments must outlive this object. A segment's last_version exceeds the
@@ -46,6 +47,11 @@ class RetainedLogRepairer {
     std::set<std::pair<uint64_t, runtime::SegmentKey>> copied_segments;
     std::map<uint64_t, IncompleteStep> steps;  // By version.
     int error_count = 0;                       // Of the reads since the last successful one.
+    bool has_skipped_blocks = false;           // After I/O errors, which may be transient.
+  };
+  struct Reread {
+    Duration delay{};
+    TimePoint time;
   };
 
   bool HasRetentionLimit() const;
@@ -59,6 +65,7 @@ class RetainedLogRepairer {
   void RemoveMissingVersion(uint64_t version);
   bool IsMissing(uint64_t version) const;
   void FinishSource(bool is_at_end);
+  void ScheduleReread(NodeId peer);
   void HandleWriteError(const Status& error);
 
   runtime::Environment& environment_;
@@ -68,6 +75,8 @@ class RetainedLogRepairer {
   bool has_started_ = false;
   std::vector<NodeId> unread_sources_;             // This controller is the first.
   std::map<uint64_t, uint64_t> missing_versions_;  // The first of each range, by its last.
+  // Has those of unread_sources_ that were read to the end, but with skipped blocks.
+  std::map<NodeId, Reread> rereads_;
   std::optional<Source> source_;
   uint64_t request_id_ = 0;  // Of the read that awaits a peer's reply, or 0.
   // It doubles with each timeout, since a reply has a megabyte or more and a link may be slow. A

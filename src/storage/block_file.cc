@@ -1,5 +1,6 @@
 #include "storage/block_file.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/bytes.h"
@@ -37,20 +38,25 @@ std::optional<BlockHeader> ParseBlockHeader(std::string_view bytes, uint64_t off
   return header;
 }
 
-// Unreadable sectors read as zeros.
+// Unreadable sectors read as zeros, and lower `first_error_offset`.
 StatusOr<std::string> ReadAroundBadSectors(runtime::Directory& directory, const std::string& name,
-                                           uint64_t offset, uint64_t size) {
+                                           uint64_t offset, uint64_t size,
+                                           uint64_t& first_error_offset) {
   constexpr uint64_t kSectorBytes = 512;
   StatusOr<std::string> bytes = directory.ReadFile(name, offset, size);
   if (!absl::IsDataLoss(bytes.status())) return bytes;
   const uint64_t first_sector = offset / kSectorBytes;
   const uint64_t end_sector = (offset + size + kSectorBytes - 1) / kSectorBytes;
-  if (end_sector - first_sector <= 1) return std::string(size, '\0');
+  if (end_sector - first_sector <= 1) {
+    first_error_offset = std::min(first_error_offset, offset);
+    return std::string(size, '\0');
+  }
   const uint64_t middle = (first_sector + end_sector) / 2 * kSectorBytes;
-  ASSIGN_OR_RETURN(std::string left,
-                   ReadAroundBadSectors(directory, name, offset, middle - offset));
-  ASSIGN_OR_RETURN(const std::string right,
-                   ReadAroundBadSectors(directory, name, middle, offset + size - middle));
+  ASSIGN_OR_RETURN(std::string left, ReadAroundBadSectors(directory, name, offset, middle - offset,
+                                                          first_error_offset));
+  ASSIGN_OR_RETURN(
+      const std::string right,
+      ReadAroundBadSectors(directory, name, middle, offset + size - middle, first_error_offset));
   return std::move(left) + right;
 }
 
@@ -114,19 +120,25 @@ bool IsBlockReadError(const Status& status) {
 }
 
 StatusOr<uint64_t> FindNextBlock(runtime::Directory& directory, const std::string& name,
-                                 uint64_t offset, uint64_t file_size) {
+                                 uint64_t offset, uint64_t file_size, bool* has_read_error) {
   constexpr uint64_t kWindowSize = 1 << 20;
+  uint64_t first_error_offset = UINT64_MAX;
+  const auto finish_search = [&](uint64_t next_offset) {
+    if (has_read_error != nullptr && first_error_offset < next_offset) *has_read_error = true;
+    return next_offset;
+  };
   for (uint64_t start = offset + 1; start < file_size; start += kWindowSize) {
     ASSIGN_OR_RETURN(
         const std::string window,
-        ReadAroundBadSectors(directory, name, start, kWindowSize + sizeof(BlockHeader) - 1));
+        ReadAroundBadSectors(directory, name, start, kWindowSize + sizeof(BlockHeader) - 1,
+                             first_error_offset));
     for (size_t index = 0; index + sizeof(BlockHeader) <= window.size(); ++index) {
       if (ParseBlockHeader(std::string_view(window).substr(index), start + index)) {
-        return start + index;
+        return finish_search(start + index);
       }
     }
   }
-  return file_size;
+  return finish_search(file_size);
 }
 
 }  // namespace neurocut::storage

@@ -74,8 +74,10 @@ StatusOr<Block> ReadBlock(runtime::Directory& directory, const std::string& name
 // Whether ReadBlock's kDataLoss came from the disk and not from the content. It may be transient.
 bool IsBlockReadError(const Status& status);
 
-// Returns the offset of the first intact block header after `offset`, or `file_size`.
+// Returns the offset of the first intact block header after `offset`, or `file_size`. Sets
+// `*has_read_error` if it passed an unreadable sector, which may hide an earlier header.
 StatusOr<uint64_t> FindNextBlock(runtime::Directory& directory, const std::string& name,
-                                 uint64_t offset, uint64_t file_size);
+                                 uint64_t offset, uint64_t file_size,
+                                 bool* has_read_error = nullptr);
 
 }  // namespace neurocut::storage

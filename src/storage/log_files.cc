@@ -14,9 +14,19 @@ constexpr const char* kAppliedBatchTableName = "ledger";
 constexpr const char* kTemporaryAppliedBatchTableName = "ledger.tmp";
 constexpr std::string_view kCopyPrefix = "copy-";
 constexpr uint64_t kMaxFileSize = 64 << 20;
+constexpr uint64_t kFilesPerRetentionLimit = 16;
 
 std::string GetLogName(uint64_t file_number) {
   return fmt::format("{}{:012}", kLogPrefix, file_number);
+}
+
+std::optional<uint64_t> ParseLogNumber(const std::string& name) {
+  uint64_t file_number = 0;
+  if (!name.starts_with(kLogPrefix) ||
+      !absl::SimpleAtoi(name.substr(kLogPrefix.size()), &file_number)) {
+    return std::nullopt;
+  }
+  return file_number;
 }
 
 std::string GetPageName(uint64_t hash) { return fmt::format("{}{:016x}", kPagePrefix, hash); }
@@ -34,13 +44,11 @@ StatusOr<LogContents> LogFiles::Open() {
   LogContents contents;
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.ListFiles());
   for (const std::string& name : names) {
-    uint64_t file_number = 0;
     if (name == kAppliedBatchTableName) {
       RETURN_IF_ERROR(TolerateDamage(ReadAppliedBatchTable(names, contents), contents));
-    } else if (name.starts_with(kLogPrefix) &&
-               absl::SimpleAtoi(name.substr(kLogPrefix.size()), &file_number)) {
-      RETURN_IF_ERROR(ScanFile(file_number, contents));
-      file_number_ = std::max(file_number_, file_number);
+    } else if (const std::optional<uint64_t> file_number = ParseLogNumber(name)) {
+      RETURN_IF_ERROR(ScanFile(*file_number, contents));
+      file_number_ = std::max(file_number_, *file_number);
     } else if (name.starts_with(kCopyPrefix)) {
       RETURN_IF_ERROR(directory_.RemoveFile(name));
     }
@@ -49,23 +57,39 @@ StatusOr<LogContents> LogFiles::Open() {
   if (!retained_.files().empty())
     file_number_ = std::max(file_number_, retained_.files().rbegin()->first);
   RETURN_IF_ERROR(directory_.Sync());
-  contents.has_read_error = !unreadable_offsets_.empty();
+  contents.has_read_error = !unreadable_ranges_.empty();
   return contents;
 }
 
-StatusOr<Block> LogFiles::ReadBlockAndRecordError(const std::string& name, uint64_t offset) {
-  StatusOr<Block> block = ReadBlock(directory_, name, offset);
-  if (IsBlockReadError(block.status())) unreadable_offsets_.emplace(name, offset);
+StatusOr<Block> LogFiles::ReadBlockAndRecordError(const std::string& name) {
+  StatusOr<Block> block = ReadBlock(directory_, name, kFirstBlockOffset);
+  if (IsBlockReadError(block.status())) unreadable_ranges_.insert({name, {kFirstBlockOffset}});
   return block;
 }
 
-Status LogFiles::CheckUnreadableBlocks() {
-  for (const auto& [name, offset] : unreadable_offsets_) {
-    if (!ReadBlock(directory_, name, offset).ok()) continue;
+bool LogFiles::HasBecomeReadable(const std::string& name, UnreadableRange range) const {
+  const Status status = ReadBlock(directory_, name, range.offset).status();
+  if (status.ok() || IsBlockReadError(status)) return status.ok();
+  // The first block is damaged, but later ones may be intact.
+  const StatusOr<uint64_t> offset = FindNextBlock(directory_, name, range.offset, range.end_offset);
+  return offset.ok() && *offset < range.end_offset;
+}
+
+Status LogFiles::CheckUnreadableBlocks(std::optional<Version> complete_version) {
+  for (auto entry = unreadable_ranges_.begin(); entry != unreadable_ranges_.end();) {
+    const auto [name, range] = *entry++;
+    if (!HasBecomeReadable(name, range)) continue;
+    if (const std::optional<uint64_t> number = ParseLogNumber(name); number && complete_version) {
+      unreadable_ranges_.erase(name);
+      LogContents contents;
+      RETURN_IF_ERROR(ScanFile(*number, contents));
+      entry = unreadable_ranges_.upper_bound(name);
+      if (Version(files_[*number].newest_version) <= *complete_version) continue;
+    }
     return MakeError(StatusCode::kUnavailable,
                      "{} was unreadable at offset {} when this process started, and is readable "
                      "now; restart the controller to load it",
-                     name, offset);
+                     name, range.offset);
   }
   return OkStatus();
 }
@@ -75,8 +99,7 @@ Status LogFiles::ReadAppliedBatchTable(std::span<const std::string> file_names,
   RETURN_IF_ERROR(TolerateDamage(
       CheckFileHeader(directory_, kAppliedBatchTableName, kAppliedBatchTableFormatVersion),
       contents));
-  ASSIGN_OR_RETURN(const Block block,
-                   ReadBlockAndRecordError(kAppliedBatchTableName, kFirstBlockOffset));
+  ASSIGN_OR_RETURN(const Block block, ReadBlockAndRecordError(kAppliedBatchTableName));
   wire::AppliedBatchTableSnapshot applied_batch_table;
   if (block.type != BlockType::kAppliedBatchTable ||
       !applied_batch_table.ParseFromString(block.payload)) {
@@ -100,7 +123,7 @@ StatusOr<std::string> LogFiles::ReadAppliedBatchTablePage(std::span<const std::s
   if (std::ranges::find(file_names, name) == file_names.end()) {
     return MakeError(StatusCode::kDataLoss, "{} is missing", name);
   }
-  ASSIGN_OR_RETURN(Block page, ReadBlockAndRecordError(name, kFirstBlockOffset));
+  ASSIGN_OR_RETURN(Block page, ReadBlockAndRecordError(name));
   if (HashBytes(page.payload) != hash) {
     return MakeError(StatusCode::kDataLoss, "the content of {} has another hash", name);
   }
@@ -116,10 +139,14 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
   ASSIGN_OR_RETURN(const uint64_t file_size, directory_.GetFileSize(name));
   LogFileSummary& file = files_[file_number] = {name, file_size};
   for (uint64_t offset = kFirstBlockOffset; offset < file_size;) {
-    const StatusOr<Block> block = ReadBlockAndRecordError(name, offset);
+    const StatusOr<Block> block = ReadBlock(directory_, name, offset);
     if (!block.ok()) {
       RETURN_IF_ERROR(TolerateDamage(block.status(), contents));
-      ASSIGN_OR_RETURN(offset, FindNextBlock(directory_, name, offset, file_size));
+      bool has_read_error = IsBlockReadError(block.status());
+      ASSIGN_OR_RETURN(const uint64_t next_offset,
+                       FindNextBlock(directory_, name, offset, file_size, &has_read_error));
+      if (has_read_error) unreadable_ranges_.insert({name, {offset, next_offset}});
+      offset = next_offset;
       continue;
     }
     wire::Record record;
@@ -139,8 +166,10 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
   return OkStatus();
 }
 
-StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> blocks) {
-  if (!writer_ || writer_->size() >= kMaxFileSize) {
+StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> blocks,
+                                                    uint64_t retention_limit) {
+  if (!writer_ || writer_->size() >= kMaxFileSize ||
+      (retention_limit > 0 && writer_->size() >= retention_limit / kFilesPerRetentionLimit)) {
     ASSIGN_OR_RETURN(
         writer_, BlockWriter::Create(directory_, GetLogName(++file_number_), kLogFormatVersion));
     RETURN_IF_ERROR(directory_.Sync());
@@ -152,7 +181,11 @@ StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> bl
     ASSIGN_OR_RETURN(const uint64_t offset, writer_->Append(block.type, block.payload));
     locations.push_back({file_number_, offset});
     file.AddVersion(block.version.value());
+    if (block.type == BlockType::kRecord) {
+      head_version_ = std::max(head_version_, {block.version.value()});
+    }
   }
+  file.head_version = head_version_;
   RETURN_IF_ERROR(writer_->Sync());
   file.size = writer_->size();
   return locations;
@@ -164,7 +197,7 @@ Status LogFiles::WriteAppliedBatchTableFile(const std::string& name, BlockType t
                    BlockWriter::Create(directory_, kTemporaryAppliedBatchTableName,
                                        kAppliedBatchTableFormatVersion));
   RETURN_IF_ERROR(writer.Append(type, payload).status());
-  unreadable_offsets_.erase(name);
+  unreadable_ranges_.erase(name);
   return writer.Publish(name);
 }
 
@@ -196,7 +229,7 @@ Status LogFiles::RemoveBefore(Version version) {
   writer_.reset();
   for (auto file = files_.begin(); file != files_.end();) {
     if (Version(file->second.newest_version) >= version ||
-        unreadable_offsets_.contains(file->second.name)) {
+        unreadable_ranges_.contains(file->second.name)) {
       ++file;
       continue;
     }
@@ -242,7 +275,7 @@ StatusOr<LogFileSummaries> LogFiles::PrepareRead(const wire::LogRead& read) {
   for (const LogFileSummaries* files : {&retained_.files(), &std::as_const(files_)}) {
     for (auto file = files->lower_bound(read.cursor().file_number()); file != files->end();
          ++file) {
-      if (file->second.IsNeededBy(read) || unreadable_offsets_.contains(file->second.name)) {
+      if (file->second.IsNeededBy(read) || unreadable_ranges_.contains(file->second.name)) {
         needed_files.insert(*file);
       }
       if (needed_files.size() > kMaxFilesPerLogRead &&

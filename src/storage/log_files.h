@@ -65,8 +65,10 @@ class LogFiles {
 
   // Call first. What it returns is durable, even if the last process never synced it.
   StatusOr<LogContents> Open();
-  // Returns once all `blocks` are durable.
-  StatusOr<std::vector<LogLocation>> Append(std::span<const LogBlock> blocks);
+  // Returns once all `blocks` are durable. Retained files are removed whole, so a file ends at a
+  // small share of `retention_limit`, unless that is 0.
+  StatusOr<std::vector<LogLocation>> Append(std::span<const LogBlock> blocks,
+                                            uint64_t retention_limit = 0);
   // Writes nothing if the page is already stored.
   Status StoreAppliedBatchTablePage(std::string_view page);
   // `snapshot` is a serialized wire::AppliedBatchTableSnapshot. The pages that it names,
@@ -84,8 +86,9 @@ class LogFiles {
   // Turns those files into retained ones with consecutive numbers, which keeps their order.
   Status RetainCopies();
   Status DiscardCopies();
-  // Fails if a block that Open could not read has become readable.
-  Status CheckUnreadableBlocks();
+  // Fails if a block that Open could not read has become readable, unless its file holds nothing
+  // after `complete_version`, up to which the caller has the log.
+  Status CheckUnreadableBlocks(std::optional<Version> complete_version = std::nullopt);
   // Returns the files for ReadBlocks.
   StatusOr<LogFileSummaries> PrepareRead(const wire::LogRead& read);
 
@@ -98,7 +101,14 @@ class LogFiles {
   }
 
  private:
-  StatusOr<Block> ReadBlockAndRecordError(const std::string& name, uint64_t offset);
+  // A part of a file that was skipped, and gave a read error.
+  struct UnreadableRange {
+    uint64_t offset = 0;
+    uint64_t end_offset = 0;  // 0 in a file of one block.
+  };
+
+  bool HasBecomeReadable(const std::string& name, UnreadableRange range) const;
+  StatusOr<Block> ReadBlockAndRecordError(const std::string& name);
   Status ScanFile(uint64_t file_number, LogContents& contents);
   Status ReadAppliedBatchTable(std::span<const std::string> file_names, LogContents& contents);
   StatusOr<std::string> ReadAppliedBatchTablePage(std::span<const std::string> file_names,
@@ -110,8 +120,9 @@ class LogFiles {
   LogFileSummaries files_;
   RetainedLog retained_{directory_};
   std::set<std::string> intact_page_names_;
-  std::multimap<std::string, uint64_t> unreadable_offsets_;  // By file name.
+  std::multimap<std::string, UnreadableRange> unreadable_ranges_;  // By file name.
   uint64_t file_number_ = 0;
+  std::optional<uint64_t> head_version_;  // Of the newest record that Append has written.
   std::optional<BlockWriter> writer_;
   std::vector<LogFileSummary> copies_;
   uint64_t copy_count_ = 0;  // Numbers the temporary files.

@@ -98,7 +98,7 @@ Status RetainedLog::RetainFile(uint64_t file_number, LogFileSummary file) {
 void RetainedLog::AddFile(uint64_t file_number, LogFileSummary file) {
   if (files_.contains(file_number)) return;
   byte_count_ += GetChargedBytes(file);
-  files_by_age_.emplace(file.newest_version, file_number);
+  files_by_age_.emplace(file.head_version.value_or(file.newest_version), file_number);
   files_[file_number] = std::move(file);
 }
 
@@ -144,11 +144,12 @@ StatusOr<wire::LogReadReply> ReadLogBlocks(runtime::Directory& directory,
       if (byte_count >= kTargetReadBytes) return reply;
       StatusOr<Block> block = ReadBlock(directory, file.name, cursor.offset());
       if (!block.ok() && !absl::IsDataLoss(block.status())) return block.status();
-      if (IsBlockReadError(block.status())) reply.set_durable_version(0);
+      bool has_read_error = IsBlockReadError(block.status());
       ASSIGN_OR_RETURN(const uint64_t next_offset,
-                       block.ok()
-                           ? block->next_offset
-                           : FindNextBlock(directory, file.name, cursor.offset(), file.size));
+                       block.ok() ? block->next_offset
+                                  : FindNextBlock(directory, file.name, cursor.offset(), file.size,
+                                                  &has_read_error));
+      if (has_read_error) reply.set_durable_version(0);
       if (block.ok()) AddBlockIfNeeded(*std::move(block), read, reply);
       byte_count += next_offset - cursor.offset();
       cursor.set_offset(next_offset);

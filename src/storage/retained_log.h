@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -29,6 +30,9 @@ struct LogFileSummary {
   uint64_t size = 0;  // Of its durable part.
   uint64_t oldest_version = UINT64_MAX;
   uint64_t newest_version = 0;
+  // Of the newest record that this process had appended at the file's last write. It orders files
+  // more exactly than newest_version, which a segment raises by its lifetime.
+  std::optional<uint64_t> head_version;
 };
 
 using LogFileSummaries = std::map<uint64_t, LogFileSummary>;  // By file number.
@@ -57,7 +61,8 @@ class RetainedLog {
 
   runtime::Directory& directory_;
   LogFileSummaries files_;
-  // The newest version and the number of each. A copy from a peer is older than its number says.
+  // The head_version, or else the newest_version, and the number of each. A copy from a peer is
+  // older than its number says.
   std::set<std::pair<uint64_t, uint64_t>> files_by_age_;
   uint64_t byte_count_ = 0;
   std::atomic<uint64_t> max_byte_count_ = 0;

@@ -162,5 +162,30 @@ TEST(MemberStorageTest, DistinguishesMissingFilesFromAnEmptyDisk) {
   }
 }
 
+TEST(MemberStorageTest, RestoresAKeptStateFileWithLaterPromisesUnlessAMemberHasStarted) {
+  for (const bool starts_member : {false, true}) {
+    TestCluster cluster(1);
+    const fs::path path = cluster.GetDirectory(0);
+    const auto storage = MemberStorage::Open(path, "cluster").value();
+    ASSERT_TRUE(storage->Promise(1).ok());
+    ASSERT_TRUE(storage->ReplaceMember({}, 0).ok());
+    const std::string content = ReadFile(path / "gate");
+    fs::remove(path / "gate");
+    std::ofstream kept_file(path / "gate.unreadable", std::ios::binary);
+    EXPECT_TRUE(storage->Promise(7).value().is_damaged());
+    if (starts_member) {
+      ASSERT_TRUE(storage->ReplaceMember({}, 0).ok());
+      fs::remove(path / "gate");
+    }
+
+    kept_file << content << std::flush;
+    const gate::DiskState disk = storage->Promise(0).value();
+    EXPECT_EQ(disk.is_damaged(), starts_member);
+    EXPECT_EQ(disk.has_copy(), !starts_member);
+    EXPECT_EQ(disk.promised_ballot(), starts_member ? 0 : 7);
+    EXPECT_FALSE(fs::exists(path / "gate.unreadable"));
+  }
+}
+
 }  // namespace
 }  // namespace neurocut::consensus

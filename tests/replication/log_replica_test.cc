@@ -27,26 +27,39 @@ TEST(LogReplicaTest, RefusesAStoredRecordOfAnotherArithmeticVersion) {
   EXPECT_FALSE(log.is_open());
 }
 
-TEST(LogReplicaTest, StalledWriteAfterATransientReadErrorCausesNoHalt) {
+// A peer supplies the record that was unreadable at the start. Returns the halt error after 20 s in
+// which its write stalls, or else a later record is missing.
+Status RunAfterTransientReadError(bool stalls_write) {
   wire::Record record;
   record.set_arithmetic_version(model::kArithmeticVersion);
   storage::BadSectorDirectory directory;
   const storage::LogBlock block{.payload = record.SerializeAsString()};
-  ASSERT_TRUE(storage::LogFiles(directory).Append({&block, 1}).ok());
+  EXPECT_TRUE(storage::LogFiles(directory).Append({&block, 1}).ok());
   directory.bad_offset = 0;
   FakeEnvironment environment({}, NodeId(0));
   LogReplica log(environment, directory, AppliedBatchTable(Version()));
   environment.RunAllJobs();
-  ASSERT_TRUE(log.is_open());
+  EXPECT_TRUE(log.is_open());
 
   directory.bad_offset.reset();
   log.AddRecord(record);
+  record.set_version(2);
+  if (!stalls_write) log.AddRecord(record);
   for (int count = 0; count < 20; ++count) {
     log.Advance();
+    if (!stalls_write) environment.RunAllJobs();
     environment.AdvanceTime(1s);
   }
   environment.RunAllJobs();
-  EXPECT_EQ(environment.halt_error(), OkStatus());
+  return environment.halt_error();
+}
+
+TEST(LogReplicaTest, StalledWriteAfterATransientReadErrorCausesNoHalt) {
+  EXPECT_EQ(RunAfterTransientReadError(/*stalls_write=*/true), OkStatus());
+}
+
+TEST(LogReplicaTest, LagAfterARepairedReadErrorCausesNoHalt) {
+  EXPECT_EQ(RunAfterTransientReadError(/*stalls_write=*/false), OkStatus());
 }
 
 }  // namespace

@@ -90,6 +90,28 @@ TEST_F(RetainedLogTest, SmallFilesAreKeptWhileTheyFitTheLimit) {
               testing::Contains(testing::StartsWith("retained-")).Times(30));
 }
 
+TEST_F(RetainedLogTest, NewestStepsAreKeptIfOneTrimExceedsTheLimit) {
+  constexpr uint64_t kLimitFileCount = 256;
+  constexpr uint64_t kLimit = kLimitFileCount * kSmallFileCharge;
+  ASSERT_TRUE(files_.Open().ok());
+  ASSERT_EQ(files_.SetRetentionLimit(kLimit), OkStatus());
+  // 100 steps have 20 kB each, in segments whose lifetime outlasts the 20 empty steps after them.
+  for (uint64_t version = 1; version <= 120; ++version) {
+    wire::Record record;
+    record.set_version(version);
+    std::vector<LogBlock> blocks = {
+        {BlockType::kRecord, Version(version), record.SerializeAsString()}};
+    if (version <= 100)
+      blocks.push_back({BlockType::kSegment, Version(version + 128), std::string(20'000, 'x')});
+    ASSERT_TRUE(files_.Append(blocks, kLimit).ok());
+    if (version == 110) {
+      ASSERT_EQ(files_.RemoveBefore(Version(1)), OkStatus());
+    }
+  }
+  ASSERT_EQ(files_.RemoveBefore(Version(1000)), OkStatus());
+  EXPECT_THAT(ReadVersions(files_, kLimitFileCount, 53), SizeIs(68));
+}
+
 TEST_F(RetainedLogTest, StagedCopiesCountTowardTheLimit) {
   WriteLog(3, 4);
   const size_t file_count = disk_.ListFiles().value().size();

@@ -65,6 +65,33 @@ TEST(UnreadableSectorTest, LogReadIncludesAFileThatWasUnreadableAtTheStart) {
   EXPECT_EQ(reply.records_size(), 1);
 }
 
+TEST(UnreadableSectorTest, ReadErrorAfterADamagedBlockIsNotTakenForDamage) {
+  wire::Record record;
+  record.set_version(10);
+  const std::vector<LogBlock> blocks = {
+      {.payload = std::string(2000, 'x')},
+      {BlockType::kRecord, Version(10), record.SerializeAsString()}};
+  simulation::SimulatedDisk disk;
+  const uint64_t record_offset = LogFiles(disk).Append(blocks).value().back().offset;
+  const std::string name = disk.ListFiles().value().at(0);
+  disk.FlipBit(name, kFirstBlockOffset);
+  BadSectorDirectory directory;
+  ASSERT_EQ(directory.CreateFile(name).value()->Append(disk.CopyImage().at(name)), OkStatus());
+  wire::LogRead read;
+  read.add_versions()->set_last(10);
+
+  directory.bad_offset = record_offset / 512 * 512;
+  LogFiles files(directory);
+  EXPECT_TRUE(files.Open().value().has_read_error);
+  EXPECT_TRUE(
+      files.ReadBlocks(files.PrepareRead(read).value(), read).value().has_durable_version());
+  EXPECT_EQ(files.RemoveBefore(Version(5)), OkStatus());
+  EXPECT_EQ(files.CheckUnreadableBlocks(Version(9)), OkStatus());
+  directory.bad_offset.reset();
+  EXPECT_EQ(files.CheckUnreadableBlocks(Version(9)).code(), StatusCode::kUnavailable);
+  EXPECT_EQ(LogFiles(directory).Open().value().records.size(), 1);
+}
+
 TEST(UnreadableSectorTest, CheckpointIsNotOfferedAndNotDeleted) {
   BadSectorDirectory directory;
   ASSERT_TRUE(CheckpointFileWriter(directory, {}, 1).AppendChunk("chunk", true).ok());

@@ -1,11 +1,13 @@
 """The limit on the log that the controllers retain for an archive."""
 
+import itertools
 import shutil
 import tarfile
 from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.processes import wait_until
+from harness.workload import make_batch
 from test_archive import AuditedCluster
 
 
@@ -39,6 +41,21 @@ def test_a_lower_limit_deletes_only_what_the_run_has_copied(start_cluster, tmp_p
         lambda: audited.train_batch() and not list_retained_files(audited.cluster),
         "the retained files are deleted",
     )
+
+
+def test_steps_after_a_backfill_above_the_limit_are_retained(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, checkpoint_interval_ms=5000)
+    audited = AuditedCluster(cluster, tmp_path)
+    log_directory = cluster.directory / "nodes/controller-0/log"
+    sequences = itertools.count()
+    while sum(path.stat().st_size for path in log_directory.glob("log-*")) < 1_500_000:
+        cluster.get_gateway().train_batch(make_batch(next(sequences), 4000, "backfill"))
+    audited.update_archive(retain_mb=1)
+    audited.train_and_score()
+    paths = list(cluster.directory.glob("nodes/controller-*/log/log-*"))
+    wait_until(lambda: not any(path.exists() for path in paths), "the log is trimmed")
+    audited.update_archive()
+    audited.assert_reproduces(audited.replies[0])
 
 
 def test_an_omitted_option_keeps_the_limit(start_cluster, tmp_path):

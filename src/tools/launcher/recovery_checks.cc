@@ -50,7 +50,8 @@ std::vector<wire::AcceptedLoss> ReadAcceptedLosses(const LocalCluster& cluster) 
     }
     const auto log = storage::LogFiles(**directory).Open().value_or(storage::LogContents());
     for (const wire::Record& record : log.records) losses.push_back(record.accepted_loss());
-    if (const auto lost_commit = replication::HistoryGuard::ReadLostCommit(**directory)) {
+    if (const auto lost_commit =
+            replication::HistoryGuard::ReadLostCommit(**directory).value_or(std::nullopt)) {
       losses.push_back(lost_commit->record().accepted_loss());
     }
   }

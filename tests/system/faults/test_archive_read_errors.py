@@ -5,7 +5,12 @@ import subprocess
 
 from harness.processes import TIMEOUT_SECONDS, build_command, wait_until
 from harness.workload import PAYMENT_MODEL, make_batch
-from test_controller_recovery import inject_into_calls
+from test_controller_recovery import (
+    inject_into_calls,
+    restart_node,
+    wait_for_commits,
+    wait_for_text,
+)
 
 
 def start_archived_cluster(create_scenario, archive_directory):
@@ -16,8 +21,7 @@ def start_archived_cluster(create_scenario, archive_directory):
     cluster.run_client("archive", archive_directory)
     cluster.get_gateway().train_batch(make_batch(0))
     cluster.stop()
-    directories = map(cluster.get_data_directory, cluster.list_names("controller"))
-    paths = [path for directory in directories for path in directory.glob("log/log-*")]
+    paths = list_log_files(cluster, cluster.list_names("controller"), "log-*")
     cluster.start()  # A restart begins a new log file.
     cluster.get_gateway().train_batch(make_batch(1))
     return cluster, paths
@@ -46,3 +50,61 @@ def test_limit_is_lowered_only_after_unreadable_steps_are_copied(create_scenario
         wait_until(lambda: fetch_limit() == 1, "the limit is lowered")
         process.terminate()
         assert "Missing versions: none" in process.communicate(timeout=TIMEOUT_SECONDS)[0]
+
+
+def start_cluster_with_retained_step(create_scenario, archive_directory):
+    """The archive lacks a step, which is only in retained files."""
+    options = {"partitions": 1, "replicas": 1, "checkpoint_interval_ms": 200}
+    cluster = create_scenario(model_text=PAYMENT_MODEL, **options).cluster
+    cluster.start()
+    cluster.run_client("archive", archive_directory)
+    cluster.get_gateway().train_batch(make_batch(0))
+    paths = list_log_files(cluster, cluster.list_names("controller"), "log-*")
+    wait_until(lambda: not any(path.exists() for path in paths), "the log is trimmed")
+    return cluster
+
+
+def list_log_files(cluster, names, pattern):
+    directories = [cluster.get_data_directory(name) / "log" for name in names]
+    return [path for directory in directories for path in directory.glob(pattern)]
+
+
+def fail_retained_reads(cluster, names):
+    options = [f"--trace-path={path}" for path in list_log_files(cluster, names, "retained-*")]
+    return inject_into_calls(cluster, names, "pread64:error=EIO", *options)
+
+
+def fetch_health(cluster, name):
+    return next(node["health"] for node in cluster.fetch_report()["nodes"] if node["name"] == name)
+
+
+def test_new_disk_copies_the_retained_log_after_read_errors_of_its_peers(create_scenario, tmp_path):
+    cluster = start_cluster_with_retained_step(create_scenario, tmp_path / "archive")
+    first_name, *peer_names = cluster.list_names("controller")
+    with fail_retained_reads(cluster, peer_names):
+        cluster.kill_nodes(first_name)
+        cluster.wipe_disk(first_name)
+        cluster.start_nodes(first_name)
+        wait_for_text(cluster, first_name, "etcd: voting")
+        wait_for_commits(cluster, 10)
+        wait_until(
+            lambda: (
+                cluster.count_log_lines("its disk gives I/O errors") == len(peer_names)
+                or fetch_health(cluster, first_name) == "healthy"
+            ),
+            "both peers have been read",
+        )
+        wait_for_commits(cluster, 10)
+        health = fetch_health(cluster, first_name)
+    cluster.wait_until_healthy()
+    cluster.stop()
+    for path in list_log_files(cluster, peer_names, "retained-*"):
+        path.unlink()
+    cluster.start()
+    cluster.run_client("archive", tmp_path / "archive")  # A gap makes it fail.
+    assert health == "lagging"
+
+    # The errors of one peer do not keep a complete controller lagging.
+    with fail_retained_reads(cluster, peer_names[:1]):
+        restart_node(cluster, first_name)
+        cluster.wait_until_healthy()

@@ -182,6 +182,7 @@ def restart_with_unreadable_gate_files(create_scenario, names):
     expected_state = cluster.get_gateway().get_model_state()
     cluster.stop()
     paths = [cluster.get_data_directory(name) / "etcd/gate" for name in names]
+    paths += [path.with_suffix(".unreadable") for path in paths]
     cluster.command_prefixes = dict.fromkeys(names, build_read_error_prefix(paths))
     cluster.start_nodes(*cluster.nodes)
     return cluster, expected_state
@@ -202,25 +203,27 @@ def test_one_unreadable_gate_file_does_not_block_a_cold_start(create_scenario):
     cluster, expected_state = restart_with_unreadable_gate_files(create_scenario, ["controller-0"])
     cluster.wait_until_healthy()
     assert cluster.get_gateway().get_model_state() == expected_state
+    # A later read error of the same process is retried too.
+    path = cluster.get_data_directory("controller-0") / "etcd/gate"
+    expected_write_time = path.stat().st_mtime_ns
+    os.kill(cluster.list_pids("controller-0")[1], signal.SIGKILL)
+    wait_for_commits(cluster, 20)
+    assert path.stat().st_mtime_ns == expected_write_time
+    kill_tracers(cluster, ["controller-0"])
+    cluster.wait_until_healthy()
 
 
-class NoColdStartError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=NoColdStartError, reason="a promise overwrites the files")
 def test_cold_start_after_long_read_errors_of_two_gate_files(create_scenario):
     names = ["controller-0", "controller-1"]
-    cluster, _ = restart_with_unreadable_gate_files(create_scenario, names)
+    cluster, expected_state = restart_with_unreadable_gate_files(create_scenario, names)
     cluster.wait_for_log_line("3 reachable, 2 damaged")
     time.sleep(3)  # Until the cold start's proposal.
     log_file = cluster.get_log_file(names[0])
     kill_tracers(cluster, names)
-    try:
-        # A damaged disk is read again every 10 s.
-        wait_until(lambda: "etcd: voting" in log_file.read_text(), "etcd votes", 25)
-    except AssertionError as error:
-        raise NoColdStartError from error
+    # A damaged disk is read again every 10 s.
+    wait_until(lambda: "etcd: voting" in log_file.read_text(), "etcd votes", 25)
+    cluster.wait_until_healthy()
+    assert cluster.get_gateway().get_model_state() == expected_state
 
 
 def test_unreadable_log_file_does_not_block_a_cold_start(create_scenario):

@@ -1,0 +1,34 @@
+"""The only evidence of lost commits gives transient I/O errors."""
+
+from harness.processes import wait_until
+from test_controller_recovery import build_read_error_prefix
+from test_lost_commits import (
+    check_stop,
+    restore_controllers,
+    start_and_copy_controllers,
+    train_batches,
+)
+
+
+def test_stop_outlasts_read_errors_of_its_files(create_scenario):
+    cluster, copies = start_and_copy_controllers(create_scenario)
+    train_batches(cluster, 3)
+    cluster.kill_nodes(*copies)
+    restore_controllers(cluster, copies)
+    cluster.start_nodes(*copies)
+    paths = [cluster.get_data_directory(name) / "log/lost-commit" for name in copies]
+    wait_until(lambda: all(path.exists() for path in paths), "the controllers store the loss")
+    cluster.stop()
+    for name in cluster.nodes.keys() - copies.keys():
+        cluster.wipe_disk(name)
+
+    cluster.command_prefixes = dict.fromkeys(copies, build_read_error_prefix(paths))
+    for name in cluster.nodes:
+        cluster.launch_node(name)
+    for name in copies:
+        assert cluster.processes[name].wait(30) == 1
+        assert "lost-commit: Input/output error" in cluster.get_log_file(name).read_text()
+        del cluster.processes[name]
+    cluster.command_prefixes = {}
+    cluster.start_nodes(*copies)
+    check_stop(cluster)
