@@ -11,6 +11,8 @@ constexpr uint32_t kMinStallCount = 6;
 constexpr uint32_t kMinRepetitionCount = 3;
 // The first failure in a control interval may still be an effect of the last attempt.
 constexpr uint32_t kMaxControlStartCount = 2;
+// No batch starts in a control interval, and one long stall must not prolong it without bound.
+constexpr Duration kMaxControlDuration = 1min;
 // The result of a control interval expires after this long without a stall.
 constexpr Duration kControlResultLifetime = 1min;
 
@@ -57,10 +59,7 @@ bool FailureClassifier::DecideBatchStart(const runtime::ServerSet& view) {
   if (control_ && control_->result == ControlResult::kPending) {
     AdvanceControlInterval(view);
     if (control_->result == ControlResult::kPending) return false;
-    if (control_->result == ControlResult::kGroupFailed) {
-      control_.reset();
-      stalls_.reset();
-    }
+    if (control_->result == ControlResult::kGroupFailed) control_.reset();
   }
   const TimePoint now = environment_.GetTime();
   if (!resumption_time_) resumption_time_ = now;
@@ -112,16 +111,16 @@ FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure&
   }
   if (!failing_partition) return {.are_suspects_faulty = true, .are_batches_faulty = true};
   if (stalls.has_resumed_server) {
-    stalls_.reset();
     control_.reset();
   } else if (control_) {
     return {.are_suspects_faulty = true,
             .are_batches_faulty = control_->result == ControlResult::kGroupSurvived};
   } else {
-    control_ = ControlInterval{
-        *failing_partition,
-        std::max(stalls.attempt_duration_sum, environment_.tuning().stability_window)};
+    control_ = ControlInterval{*failing_partition,
+                               std::max(std::min(stalls.attempt_duration_sum, kMaxControlDuration),
+                                        environment_.tuning().stability_window)};
   }
+  stalls_.reset();  // Other batches will be first in the queue.
   return {.are_suspects_faulty = true, .defers_batches = true};
 }
 

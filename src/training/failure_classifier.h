@@ -18,7 +18,7 @@ namespace neurocut::training {
 // stalls on a network that loses messages, or pauses, after which the same process reports again.
 //
 // A group may also keep failing by itself. So its failures count only after a control interval, in
-// which no batch starts, and which lasts as long as the failed attempts together.
+// which no batch starts, and which lasts as long as the failed attempts together, up to a minute.
 class FailureClassifier {
  public:
   struct Diagnosis {

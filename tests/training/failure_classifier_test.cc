@@ -23,7 +23,7 @@ class FailureClassifierTest : public testing::Test {
   FailureClassifier::Diagnosis FailAttempt(const AttemptFailure& failure,
                                            uint64_t incarnation = 1) {
     classifier_.ObserveAttemptStart(view_);
-    base_.AdvanceTime(5s);
+    base_.AdvanceTime(attempt_duration_);
     ReportStatus(incarnation);
     return classifier_.ClassifyFailure(failure, view_);
   }
@@ -44,6 +44,7 @@ class FailureClassifierTest : public testing::Test {
   dataflow::FailureDetector detector_{base_};
   FailureClassifier classifier_{detector_};
   runtime::ServerSet view_;
+  Duration attempt_duration_ = 5s;
 };
 
 TEST_F(FailureClassifierTest, BrokenLinkRestartsTheCountOfStalls) {
@@ -70,7 +71,20 @@ TEST_F(FailureClassifierTest, CrashesCountAgainstTheBatches) {
   EXPECT_FALSE(classifier_.DecideBatchStart(view_));
   base_.AdvanceTime(1s);
   EXPECT_TRUE(classifier_.DecideBatchStart(view_));
-  EXPECT_TRUE(FailAttempt({.suspects = {NodeId(0)}}, /*incarnation=*/8).are_batches_faulty);
+  // The deferral has put other batches first, and the earlier stalls do not count against them.
+  for (uint64_t incarnation = 8; incarnation <= 13; ++incarnation) {
+    EXPECT_EQ(FailAttempt({.suspects = {NodeId(0)}}, incarnation).are_batches_faulty,
+              incarnation == 13);
+    EXPECT_TRUE(classifier_.DecideBatchStart(view_));
+  }
+}
+
+TEST_F(FailureClassifierTest, ControlIntervalAfterLongAttemptsEndsAfterAMinute) {
+  attempt_duration_ = 10min;
+  ExpectToleratedCrashes();
+  EXPECT_FALSE(classifier_.DecideBatchStart(view_));
+  base_.AdvanceTime(1min);
+  EXPECT_TRUE(classifier_.DecideBatchStart(view_));
 }
 
 TEST_F(FailureClassifierTest, CrashesThatContinueWithoutBatchesOnlyDeferThem) {
