@@ -1,6 +1,7 @@
 // What the coordinator's parts of one attempt share.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -25,6 +26,8 @@ struct AttemptPlan {
   bool is_replay = false;    // The batches have been committed, so no budget applies to them.
   bool has_backlog = false;  // Only the size limit has kept more batches out of the step.
   std::optional<wire::AttemptId> rollback_id;  // See wire::Prepare.
+  // By server, when a broken link of it last stalled an attempt.
+  std::map<NodeId, TimePoint> broken_link_times;
 };
 
 struct AttemptFailure {
@@ -41,6 +44,7 @@ struct AttemptFailure {
   Cause cause = Cause::kStall;
   std::vector<NodeId> suspects;
   std::string reason;
+  std::vector<NodeId> link_ends;  // For kBrokenLink.
 };
 
 }  // namespace neurocut::training

@@ -186,6 +186,7 @@ TimePoint Coordinator::AdvanceAttempt() {
 void Coordinator::ExcludeSuspects(const AttemptFailure& failure) {
   membership_.Exclude(failure.suspects, failure.reason);
   last_exclusion_time_ = environment_.GetTime();
+  for (const NodeId server : failure.link_ends) broken_link_times_[server] = last_exclusion_time_;
 }
 
 void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
@@ -287,7 +288,8 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
                    .server_weights = weights_.EncodeWeights(membership_.view(), uses_scorers),
                    .timeout_scale = timeout_scale_,
                    .last_commit_time = last_commit_time_,
-                   .is_replay = recovery_.is_active()};
+                   .is_replay = recovery_.is_active(),
+                   .broken_link_times = broken_link_times_};
   plan.has_backlog = !plan.is_replay && queue_.has_waiting_batches() &&
                      std::ranges::none_of(batches, &LoggedBatch::max_step_rows);
   if (const RollbackDriver* rollback = admin_.FindReadyRollback();

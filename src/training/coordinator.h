@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -124,6 +125,7 @@ class Coordinator {
   uint64_t handled_view_change_count_ = 0;
 
   TimePoint last_exclusion_time_ = kDistantPast;
+  std::map<NodeId, TimePoint> broken_link_times_;  // See AttemptPlan.
   // Until then, the prepared attempt waits for a majority to confirm its segments.
   std::optional<TimePoint> confirmation_deadline_;
   TimePoint step_start_time_ = kDistantPast;

@@ -134,6 +134,12 @@ std::optional<AttemptFailure> StallDetector::FindReportedServer() {
     ++link_counts[link.first];
     ++link_counts[link.second];
   }
+  // An isolated server is an end of every broken link, but an attempt may show only one of them.
+  const auto get_link_failures = [&](NodeId server) {
+    const auto found = plan_.broken_link_times.find(server);
+    return std::pair(link_counts[server],
+                     found == plan_.broken_link_times.end() ? kDistantPast : found->second);
+  };
   for (auto& [link, report] : reports_) {
     if (report.kind == wire::StallReport::SILENT ||
         (report.kind == wire::StallReport::OVERDUE && is_advancing)) {
@@ -144,10 +150,17 @@ std::optional<AttemptFailure> StallDetector::FindReportedServer() {
     if (report.kind == wire::StallReport::UNREACHABLE && participants_.Contains(peer)) {
       if (detector_.IsSuspect(peer)) continue;  // The fault is not the link's.
       const NodeId suspect = std::ranges::max(peer, reporter, {}, [&](NodeId server) {
-        return std::pair(HasResponsiveStandby(server), link_counts[server]);
+        return std::pair(HasResponsiveStandby(server), get_link_failures(server));
       });
-      failure = {
-          AttemptFailure::Cause::kBrokenLink, {suspect}, "a link between servers does not work"};
+      // It is a standby for the other end once it answers the ping that a report has just caused.
+      if (get_link_failures(suspect) < get_link_failures(suspect == peer ? reporter : peer) &&
+          detector_.GetSilence(suspect) && !detector_.IsSuspect(suspect)) {
+        continue;
+      }
+      failure = {AttemptFailure::Cause::kBrokenLink,
+                 {suspect},
+                 "a link between servers does not work",
+                 {reporter, peer}};
     }
     if (!HasResponsiveStandby(failure.suspects.front())) {
       failure.suspects.clear();

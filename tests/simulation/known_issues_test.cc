@@ -50,31 +50,53 @@ TEST(OverflowModeTest, CommitsEverySecondUnderHeavyTraining) {
   }
 }
 
+// Cuts one of three replicas from the others, which are also killed unless `peer_downtime` is zero.
 // journal/bug-isolated-server-stops-checkpoints.md
+bool CompletesCheckpointAfterIsolation(uint64_t seed, Duration peer_downtime) {
+  bool has_new_checkpoint = false;
+  const auto run_scenario = [&](Simulation& run) {
+    run.scheduler.RunFor(3s);
+    const NodeId server(seed % 3);
+    std::vector<NodeId> peers = run.cluster.topology().ListGroupMembers(PartitionId(0));
+    std::erase(peers, server);
+    run.cluster.network().AddCut({server}, peers, CutKind::kReset, 1min);
+    run.cluster.network().AddCut(peers, {server}, CutKind::kReset, 1min);
+    if (peer_downtime != 0s) {
+      for (const NodeId peer : peers) run.cluster.Kill(peer, Crash::kProcess, peer_downtime);
+    }
+    run.scheduler.RunFor(5s);
+    const wire::Record old_record = GetHead(run);
+    run.scheduler.RunFor(15s);
+    EXPECT_NE(GetHead(run).state(), old_record.state());
+    has_new_checkpoint = GetHead(run).checkpoint().version() != old_record.checkpoint().version();
+  };
+  RunSeed(seed, {.partition_count = 1, .replica_count = 3, .checkpoint_interval = 1s},
+          run_scenario);
+  return has_new_checkpoint;
+}
+
+TEST(IsolatedServerTest, CheckpointsContinueOnItsPeers) {
+  for (uint64_t seed = 7; seed <= 9; ++seed) {
+    EXPECT_TRUE(CompletesCheckpointAfterIsolation(seed, /*peer_downtime=*/0s)) << "seed " << seed;
+  }
+}
+
+TEST(IsolatedServerTest, LeavesTheViewIfItsLinksBreakInDifferentAttempts) {
+  RunSeed(1, {.partition_count = 1, .replica_count = 3}, [](Simulation& run) {
+    const NodeId server(1);
+    for (const NodeId peer : {NodeId(2), NodeId(0)}) {
+      run.scheduler.RunFor(2s);
+      run.cluster.network().AddCut({server}, {peer}, CutKind::kReset, 1min);
+      run.cluster.network().AddCut({peer}, {server}, CutKind::kReset, 1min);
+    }
+    run.scheduler.RunFor(3s);
+    EXPECT_EQ(runtime::ServerSet(GetHead(run).view()).ListServers(),
+              (std::vector{NodeId(0), NodeId(2)}));
+  });
+}
+
 TEST(KnownIssueTest, ViewOfOneIsolatedServerCompletesNoCheckpoint) {
-  ExpectKnownViolation(
-      7,
-      [](uint64_t seed) {
-        bool is_violated = false;
-        RunSeed(seed, {.partition_count = 1, .replica_count = 3, .checkpoint_interval = 1s},
-                [&](Simulation& run) {
-                  run.scheduler.RunFor(3s);
-                  const NodeId server(seed % 3);
-                  std::vector<NodeId> peers =
-                      run.cluster.topology().ListGroupMembers(PartitionId(0));
-                  std::erase(peers, server);
-                  run.cluster.network().AddCut({server}, peers, CutKind::kReset, 1min);
-                  run.cluster.network().AddCut(peers, {server}, CutKind::kReset, 1min);
-                  run.scheduler.RunFor(5s);
-                  const wire::Record old_record = run.cluster.decision().record();
-                  run.scheduler.RunFor(15s);
-                  const wire::Record& record = run.cluster.decision().record();
-                  is_violated = record.state() != old_record.state() &&
-                                record.checkpoint().version() == old_record.checkpoint().version();
-                });
-        return is_violated;
-      },
-      /*seed_count=*/20);
+  EXPECT_FALSE(CompletesCheckpointAfterIsolation(/*seed=*/7, /*peer_downtime=*/2s));
 }
 
 // Without a fault, AddHeavyTrainingLoad gets a few scores refused in some seeds.
