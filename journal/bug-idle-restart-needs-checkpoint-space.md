@@ -12,5 +12,5 @@ Found by a model testing the fix of [the corrupt copy of a snapshot](bug-corrupt
 
 **Cost.** If training resumes during a long load, the server may have to copy a peer's state as well.
 
-**Still open.** With 3 partitions of 1 replica, a remote replica that was down for 6 s still needs that space. The writer has sent a new file to a substitute, so the returned server's copy has another stream id and is replaced.
-`KnownIssueTest.IdleRestartOfARemoteReplicaNeedsSpaceForACheckpoint` shows it. No fix was attempted.
+**A second case.** With 3 partitions of 1 replica, a remote replica that was down for 6 s still needed that space. The writer had sent a new file to a substitute, so the returned server's copy had another stream id and was replaced.
+It is now replaced only once running servers no longer have the writer's file in two domains. `IdleRestartOfARemoteReplicaNeedsNoSpaceForACheckpoint` fails without that.

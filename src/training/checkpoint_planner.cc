@@ -279,6 +279,17 @@ std::vector<NodeId> CheckpointPlanner::ListCheckpointReplicas(PartitionId partit
   return servers;
 }
 
+bool CheckpointPlanner::IsTargetFileReplicated(NodeId writer) const {
+  const PartitionId partition = environment_.topology().GetPartition(writer);
+  std::vector<NodeId> holders =
+      membership_.ListHolders({target_->state()}).front()[partition.value()];
+  std::erase_if(holders, [&](NodeId holder) {
+    return HaveDifferentFiles(membership_.FindStatus(writer), *membership_.FindStatus(holder),
+                              partition, target_->state());
+  });
+  return membership_.SpansRequiredDomains(holders);
+}
+
 void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
                                          wire::DesiredState& desired_state) const {
   if (!IsWriter(server)) return;
@@ -293,12 +304,15 @@ void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
         has_target && membership_.HoldsCheckpoint(remote_replica, partition, target_->state());
     // A member of the group loads or rewrites its file when it returns to the view.
     if (has_copy && topology.GetPartition(remote_replica) == partition) continue;
-    desired_state.add_remote_checkpoint_replicas(remote_replica.value());
-    if (!has_target) continue;
     // Neither a scrub nor a load of the writer's file shows that another stream was intact.
-    if (!has_copy ||
+    const bool has_other_file =
+        has_copy &&
         HaveDifferentFiles(membership_.FindStatus(server), *membership_.FindStatus(remote_replica),
-                           partition, target_->state())) {
+                           partition, target_->state());
+    // A substitute got the writer's file while this replica was down.
+    if (has_other_file && IsTargetFileReplicated(server)) continue;
+    desired_state.add_remote_checkpoint_replicas(remote_replica.value());
+    if (has_target && (!has_copy || has_other_file)) {
       desired_state.set_remote_replica_lacks_checkpoint(true);
     }
   }

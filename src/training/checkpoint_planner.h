@@ -60,6 +60,8 @@ class CheckpointPlanner {
   // Whether `checkpoint` may become the fallback.
   bool IsScrubbed(const wire::Checkpoint& checkpoint) const;
   bool IsBeingWritten(const std::vector<PartitionId>& partitions) const;
+  // Whether the same stream as `writer`'s file of the target is stored in the required domains.
+  bool IsTargetFileReplicated(NodeId writer) const;
   bool RunsInRequiredDomains() const;
   void StartCheckpoint(const wire::Record& head);
   // The servers of other groups that get a copy from the first of `members`, a group's writers.

@@ -741,10 +741,9 @@ TEST(MemoryCorruptionTest, IdleRestartNeedsNoSpaceForACheckpoint) {
   EXPECT_TRUE(runtime::ServerSet(run.cluster.decision().record().view()).Contains(NodeId(0)));
 }
 
-// Open bug: journal/bug-idle-restart-needs-checkpoint-space.md. Invert the test once it is fixed.
-TEST(KnownIssueTest, IdleRestartOfARemoteReplicaNeedsSpaceForACheckpoint) {
+TEST(MemoryCorruptionTest, IdleRestartOfARemoteReplicaNeedsNoSpaceForACheckpoint) {
   UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 3, .replica_count = 1});
-  EXPECT_GT(CountWriteErrorsAfterIdleRestart(run, NodeId(1), 6s), 0);
+  EXPECT_EQ(CountWriteErrorsAfterIdleRestart(run, NodeId(1), 6s), 0);
 }
 
 // The parameter is the server that loses its disk.
