@@ -17,6 +17,6 @@ plus its own rounding. docs/benchmark.md now states that, and calls its table a 
 
 The three scripts compare with the withdrawn figure, so they still fail.
 
-**Test.** `test_float64_error.py` serves that chain.
+**Test.** `test_float64_error.py` serves that chain, and expects the former tolerance to fail.
 
 **Cost.** None.

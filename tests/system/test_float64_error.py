@@ -2,6 +2,7 @@
 
 import math
 
+import pytest
 from harness.processes import run_neurocut
 
 INPUT_VALUE = 1 + 2**-13
@@ -11,7 +12,12 @@ WEIGHTS = [0.5 + 2**-13, 128, 128, 128]
 BIASES = [0, -63.5 - 2**-6 - 2**-7, -63.5, -63.5]
 
 
-def test_four_layers_amplify_one_rounding_error_within_the_stated_bound(start_cluster, tmp_path):
+class ToleranceExceededError(Exception):
+    pass
+
+
+@pytest.fixture
+def reply(start_cluster, tmp_path):
     edges = (f"{index},{index + 1},{weight!r}\n" for index, weight in enumerate(WEIGHTS))
     (tmp_path / "edges.csv").write_text("".join(edges))
     biases = (f"{index + 1},{bias!r}\n" for index, bias in enumerate(BIASES))
@@ -20,12 +26,28 @@ def test_four_layers_amplify_one_rounding_error_within_the_stated_bound(start_cl
     run_neurocut("import", tmp_path / "edges.csv", output=tmp_path / "network", **options)
     gateway = start_cluster(model=tmp_path / "network", servers=1).get_gateway()
     row = {"indices": [0], "values": [INPUT_VALUE]}
-    assert gateway.fetch_json("/v1/score", {"inputs": [row]})["logits"] == [0.5]
+    return gateway.fetch_json("/v1/score", {"inputs": [row]})
 
+
+def evaluate_in_float64():
+    """Returns the logit, and the stated bound on its difference from the served one."""
     activation, error_bound = INPUT_VALUE, 0
     for weight, bias in zip(WEIGHTS, BIASES, strict=True):
         activation = weight * activation + bias
         error_bound = abs(weight) * error_bound + 2**-24 * 0.51 + 3 * 2**-33
+    return activation, error_bound
+
+
+def test_four_layers_amplify_one_rounding_error_within_the_stated_bound(reply):
+    assert reply["logits"] == [0.5]
+    activation, error_bound = evaluate_in_float64()
     assert activation == 0.5 + 2**-5
     assert activation - 0.5 <= error_bound
     assert 1 / (1 + math.exp(-activation)) - 1 / (1 + math.exp(-0.5)) > 0.007
+
+
+@pytest.mark.xfail(strict=True, raises=ToleranceExceededError, reason="activations are float32")
+def test_scores_are_within_1e_5_of_float64(reply):
+    logit, _ = evaluate_in_float64()
+    if (error := abs(reply["scores"][0] - 1 / (1 + math.exp(-logit)))) > 1e-5:
+        raise ToleranceExceededError(f"the score differs from float64 by {error}")
