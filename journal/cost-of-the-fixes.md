@@ -66,4 +66,4 @@ d6211c7 and 6144e5b ran `bench/main-job 1` in this order. The 45-second runs had
 | 6144e5b | 45 | 0.7 | 11.0 / 37.9 | 0.55% | 934 | Passed |
 
 Every run passed gate 2 and refused no score. The long one passed `verify`, with 7.6 million scored and 12.2 million trained rows.
-The host was busy during both failures, so it is unknown whether the long run passes on an idle one.
+The host was busy during both failures, but the long run [fails on an idle one too](bug-base-load-fails-gate-1.md).
