@@ -1,6 +1,6 @@
 # A log file above `--retain-mb` took the newest steps with it
 
-Found by a model reading the code, and reproduced on real processes.
+Found by a model reading the code, and on real processes by a model testing the core (`retention-deletes-newest-log`).
 
 - **How it showed.** After a backfill of 1.5 MB, `archive --retain-mb 1` copied everything. One batch of 50 rows later, the next run had a gap of 191 versions.
 - **Cause.** Files of up to 64 MiB were deleted whole, whatever the limit.

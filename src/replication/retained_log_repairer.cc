@@ -61,7 +61,9 @@ TimePoint RetainedLogRepairer::Advance(bool has_current_head) {
   if (has_timed_out) {
     reply_timeout_ = std::min(2 * reply_timeout_, environment_.tuning().session_timeout);
   }
-  if (source_ && ((has_timed_out && !IsReadable(source_->node)) || !HasRetentionLimit() ||
+  const bool is_source_silent = source_ && has_timed_out && !IsReadable(source_->node);
+  if (is_source_silent) min_reply_timeout_ = reply_timeout_;
+  if (source_ && (is_source_silent || !HasRetentionLimit() ||
                   source_->error_count >= kMaxConsecutiveReadErrorCount)) {
     FinishSource(/*is_at_end=*/false);
     return kDistantFuture;
@@ -113,10 +115,9 @@ void RetainedLogRepairer::HandleReply(NodeId peer, const wire::ExportReply& repl
     return;
   }
   request_id_ = 0;
-  const runtime::Tuning& tuning = environment_.tuning();
   reply_timeout_ =
-      std::min(std::max(2 * (environment_.GetTime() - first_send_time_), tuning.GetReplyTimeout()),
-               tuning.session_timeout);
+      std::min(std::max(2 * (environment_.GetTime() - first_send_time_), min_reply_timeout_),
+               environment_.tuning().session_timeout);
   HandleBlocks(reply.log());
 }
 

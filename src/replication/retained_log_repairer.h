@@ -82,6 +82,9 @@ class RetainedLogRepairer {
   // It doubles with each timeout, since a reply has a megabyte or more and a link may be slow. A
   // reply sets it to twice the time since the first send of its request.
   Duration reply_timeout_ = environment_.tuning().GetReplyTimeout();
+  // The reply_timeout_ when a silent peer was last abandoned. The next read starts from the
+  // beginning, where fast, empty replies would otherwise undo the doubling.
+  Duration min_reply_timeout_ = reply_timeout_;
   TimePoint first_send_time_;
   std::string last_read_error_;
   bool has_running_job_ = false;

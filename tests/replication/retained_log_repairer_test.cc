@@ -43,8 +43,8 @@ Replies ReadRetainedFiles(runtime::Directory& directory) {
 }
 
 // Passes a peer's `replies` to a controller with a new disk. Returns a reply for each of its files.
-// Each reply takes `transfer_time`, during which no heartbeat arrives. `loss_counts`, if not empty,
-// has the number of lost requests before each reply, and the copy then gets 45 s.
+// Each reply with a block takes `transfer_time`, during which no heartbeat arrives. `loss_counts`,
+// if not empty, has the number of lost requests before each reply, and the copy then gets 45 s.
 Replies CopyToNewDisk(Replies replies, Duration transfer_time = 0s,
                       std::vector<int> loss_counts = {}) {
   const runtime::Topology topology{.controller_count = 3};
@@ -77,9 +77,9 @@ Replies CopyToNewDisk(Replies replies, Duration transfer_time = 0s,
   advance_controller();
   for (int round = 0; round < (loss_counts.empty() ? 10 : 45); ++round) {
     for (const auto& [receiver, message] : environment.TakeMessages()) {
-      environment.AdvanceTime(transfer_time);
-      advance_controller();
       const uint64_t index = message.export_request().log_read().cursor().file_number();
+      if (replies.at(index).ByteSizeLong() > 0) environment.AdvanceTime(transfer_time);
+      advance_controller();
       if (!loss_counts.empty() && loss_counts.at(index)-- > 0) continue;
       wire::ExportReply reply;
       reply.set_request_id(message.export_request().request_id());
@@ -118,6 +118,10 @@ TEST(RetainedLogRepairerTest, RecordThatMayPrecedeASegmentDoesNotExpireIt) {
 
 TEST(RetainedLogRepairerTest, CopyCompletesIfEachReplyOutlastsTheFirstTimeout) {
   EXPECT_EQ(CountRecords(CopyToNewDisk({MakeReply({}, true), MakeReply({11}, false)}, 5s)), 1);
+}
+
+TEST(RetainedLogRepairerTest, CopyCompletesIfAFastReplyPrecedesEachSlowOne) {
+  EXPECT_EQ(CountRecords(CopyToNewDisk({MakeReply({}, false), MakeReply({11}, true)}, 5s)), 1);
 }
 
 TEST(RetainedLogRepairerTest, TimeoutShrinksAfterAFastReply) {
