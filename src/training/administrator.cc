@@ -187,6 +187,13 @@ const wire::AdminAction* Administrator::FindCommittedAction(const std::string& r
                                         request_id);
 }
 
+bool Administrator::HasPendingRollback() {
+  return rollback_ || std::ranges::any_of(requests_.entries(), [this](const auto& entry) {
+           return entry.request.kind() == Request::ROLLBACK &&
+                  FindCommittedAction(entry.request.request_id()) == nullptr;
+         });
+}
+
 std::optional<Request> Administrator::ChooseRequest(
     const wire::Record& head, absl::FunctionRef<wire::AttemptId()> allocate_attempt_id) {
   LoadState(head);
@@ -198,7 +205,7 @@ std::optional<Request> Administrator::ChooseRequest(
       return entry.request;
     }
   }
-  if (rollback_ || !IsAutomaticSnapshotDue(head)) return std::nullopt;
+  if (HasPendingRollback() || !IsAutomaticSnapshotDue(head)) return std::nullopt;
   Request request;
   request.set_kind(Request::CREATE_SNAPSHOT);
   return request;
@@ -215,7 +222,7 @@ bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record&
     return !rollback_->error().ok();
   }
   // The snapshots stay the same during a rollback, and none may follow a final pause.
-  if (rollback_) {
+  if (rollback_ || (kind == Request::CREATE_SNAPSHOT && HasPendingRollback())) {
     entry.pending_reason = "it waits for a rollback";
     return false;
   }

@@ -62,6 +62,8 @@ class Administrator {
   // Returns whether the request can be committed now, and otherwise starts what it waits for.
   bool AdvanceRequest(AdminQueue::Entry& entry, const wire::Record& head,
                       absl::FunctionRef<wire::AttemptId()> allocate_attempt_id);
+  // Includes a rollback that waits to start, whose target a new snapshot could displace.
+  bool HasPendingRollback();
   // Until then, the copies and the sizes of the snapshots are only partly known.
   bool HaveServersReported() const;
   bool IsAutomaticSnapshotDue(const wire::Record& head) const;

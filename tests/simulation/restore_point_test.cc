@@ -175,5 +175,40 @@ TEST(RestorePointTest, RollbackNeverLeavesAGatewayWithoutAServer) {
   }
 }
 
+// The parameter is whether a manual snapshot is requested during the wait.
+class WaitingRollbackTest : public testing::TestWithParam<bool> {};
+
+TEST_P(WaitingRollbackTest, NoNewSnapshotDisplacesItsTarget) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    run.scheduler.RunFor(10s);  // Fills the budget.
+    // A new coordinator awaits the scan of every absent server.
+    run.cluster.Pause(NodeId(2), 15s);
+    run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 100ms);
+    run.scheduler.RunFor(3s);
+    const auto get_oldest_version = [&] { return admin.state().snapshots(0).record().version(); };
+    const uint64_t displaced_version = get_oldest_version();
+    ASSERT_TRUE(
+        run.scheduler.RunUntil([&] { return get_oldest_version() != displaced_version; }, 5s));
+    std::optional<Status> status;
+    admin.Start(MakeRollback(get_oldest_version()),
+                [&](const StatusOr<wire::AdminReply>& reply) { status = reply.status(); });
+    run.scheduler.RunFor(200ms);
+    if (GetParam()) admin.Start(MakeAdminRequest(Request::CREATE_SNAPSHOT));
+    run.scheduler.RunFor(3s);
+    EXPECT_EQ(status, std::nullopt);
+    run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 100ms);
+    admin.FinishRequests();
+    EXPECT_EQ(status, OkStatus());
+  };
+  RunScenario({.partition_count = 1,
+               .checkpoint_interval = 300ms,
+               .snapshot_interval = 1s,
+               .snapshot_budget_bytes = 12'000},
+              scenario, 1, MakeSmallModel);
+}
+
+INSTANTIATE_TEST_SUITE_P(Snapshots, WaitingRollbackTest, testing::Bool());
+
 }  // namespace
 }  // namespace neurocut::simulation
