@@ -79,6 +79,23 @@ def test_unsafe_options_are_refused_before_any_connection():
         Client("127.0.0.1:8470")
 
 
+def test_producer_continues_after_its_batch_was_rolled_back(start_cluster):
+    cluster = start_cluster(servers=1)
+    with Client(cluster.list_urls()) as client:
+        producer = Producer(client, "ledger")
+        cluster.run_client("snapshot", "create")
+        snapshots = cluster.get_gateway().fetch_json("/v1/admin/state")["snapshots"]
+        # The cluster applies the batch, and `producer` gets no acknowledgement.
+        client.train_batch("ledger", 0, *get_rows_and_labels(0))
+        cluster.run_client("rollback", to_version=snapshots[0]["version"])
+        cluster.run_client("training", "resume")
+        for _ in range(2):
+            with pytest.raises(NeurocutError, match="batch_rolled_back"):
+                producer.send_batch(*get_rows_and_labels(0))
+        for sequence in 1, 2:
+            assert producer.send_batch(*get_rows_and_labels(sequence)).sequence == sequence
+
+
 def test_scores_trains_and_reports_errors_over_tls(start_cluster):
     cluster = start_cluster(servers=2, secure=True)
     gateway = cluster.get_gateway()

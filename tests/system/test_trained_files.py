@@ -8,6 +8,9 @@ from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
+from harness.duplicator import Duplicator, RequestHandler
+from harness.gateway import Response
+from harness.processes import run_neurocut
 from harness.tables import (
     NewRowsRefusedError,
     NewRowsSkippedError,
@@ -234,3 +237,73 @@ def test_a_column_that_the_releases_did_not_match_hides_no_file(start_cluster, t
     for _ in range(2):
         trainer.train_file(trainer.path)
         assert trainer.count_applied_rows() == 3
+
+
+@pytest.mark.parametrize(
+    ("id_hash", "content_hash"),
+    [
+        pytest.param("0b47b2c4fcb1eb20752ac163e9d15c45", "0294c817d0c923b1", id="+00:00"),
+        pytest.param("0dc4b502311d2d07a7746a05b7904804", "692dedb68e641389", id="time and date"),
+        pytest.param(
+            "4ec1cb66358768848829c71a6c95192d",
+            "31b79beafc2f2d7e",
+            id="+03:00",
+            marks=pytest.mark.xfail(
+                strict=True, raises=RowsLearnedTwiceError, reason="the copy lacks the offset"
+            ),
+        ),
+    ],
+)
+def test_a_json_copy_is_found_in_the_time_spellings_of_pandas(
+    start_cluster, tmp_path, id_hash, content_hash
+):
+    """d6211c7 stored the hashes for CSV files of this row."""
+    model = tmp_path / "timed.toml"
+    model.write_text(
+        PAYMENT_MODEL.replace("[network]", 'timestamps = ["time", "opened"]\n[network]')
+    )
+    trainer = Trainer(start_cluster(model=model, servers=1), tmp_path)
+    row = {"time": 1_711_958_401_000, "opened": 1_672_531_200_000}
+    batch = {"producer_id": f"file-{id_hash}", "sequence": 0, "transactions": [row], "labels": [0]}
+    batch |= {"producer_metadata": f"{1:016x}{content_hash}", "only_if_first": True}
+    trainer.cluster.get_gateway().train_batch(batch)
+    trainer.train_file(write_table(tmp_path / "rows.jsonl", [row | {"fraud": 0}]))
+    check_row_count(trainer.count_applied_rows(), 1)
+
+
+class UnknownVersionHandler(RequestHandler):
+    """Reports d6211c7's parts as after an upgrade with an old rollback and expired batch hashes."""
+
+    def do_GET(self):  # noqa: N802
+        response = self.server.gateways[0].send_request(self.path)
+        if (
+            self.path.startswith("/v1/producers/file")
+            and len(response.body.get("metadata", "")) == 32
+        ):
+            response = Response(200, json.dumps(response.body | {"rolled_back": "unknown"}))
+        self.write_response(response)
+
+    def do_POST(self):  # noqa: N802
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        self.write_response(self.server.gateways[0].send_request(self.path, body))
+
+
+@pytest.mark.parametrize("release", ["d6211c7"])
+def test_assume_no_rollback_covers_unknown_versions(cluster, tables, tmp_path):
+    trainer = Trainer(cluster, tmp_path)
+    initial_row_count = trainer.count_applied_rows()
+    snapshot_version = trainer.create_snapshot()
+    with Duplicator(cluster) as proxy:
+        proxy.RequestHandlerClass = UnknownVersionHandler
+
+        def train_grown_file(row_count, **options):
+            path = write_table(trainer.path, append_rows(tables["grown"], row_count))
+            return run_neurocut("train", path, label="fraud", url=proxy.url, **options)
+
+        assert "--assume-no-rollback" in train_grown_file(50, check=False).stderr
+        train_grown_file(50, assume_no_rollback=True)
+        train_grown_file(70)
+        assert trainer.count_applied_rows() == initial_row_count + 70
+        cluster.run_client("rollback", to_version=snapshot_version)
+        result = train_grown_file(70, assume_no_rollback=True, check=False)
+        assert "a rollback may have undone some of lines 2 to" in result.stderr

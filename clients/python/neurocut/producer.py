@@ -33,6 +33,8 @@ class Producer:
         self._next_sequence = ranges[0].stop if ranges and ranges[0].start == 0 else 0
         # The content that may have been applied as _next_sequence.
         self._unconfirmed_content: bytes | None = None
+        # The content that a rollback has undone as _next_sequence.
+        self._undone_content: bytes | None = None
 
     @property
     def next_sequence(self) -> int:
@@ -44,8 +46,9 @@ class Producer:
     ) -> Acknowledgement:
         """Applies the next batch. An exception leaves `next_sequence` as it was.
 
-        While an earlier call's outcome is unknown, any other batch raises ValueError. The errors
-        of `Client.train_batch` for an applied sequence mean that this object is out of date.
+        While an earlier call's outcome is unknown, any other batch raises ValueError. After
+        "batch_rolled_back", another batch takes the following sequence. The other errors of
+        `Client.train_batch` for an applied sequence mean that this object is out of date.
         """
         row_list = list(self._client.iterate_rows(rows))
         label_list = [convert_value("labels", label) for label in labels]
@@ -55,6 +58,9 @@ class Producer:
             raise ValueError(
                 f"sequence {self._next_sequence} may have been applied; send that batch again first"
             )
+        if self._undone_content not in (None, content):
+            self._undone_content = None
+            self._next_sequence += 1
         # Set first, because KeyboardInterrupt leaves the outcome unknown too.
         self._unconfirmed_content = content
         try:
@@ -66,11 +72,13 @@ class Producer:
                 return_scores=return_scores,
             )
         except NeurocutError as error:
+            if error.code == "batch_rolled_back":
+                self._undone_content = content
             if error.code in FINAL_BATCH_CODES:
                 self._unconfirmed_content = None
             elif not error.may_be_applied:
                 self._unconfirmed_content = previous_content
             raise
-        self._unconfirmed_content = None
+        self._unconfirmed_content = self._undone_content = None
         self._next_sequence += 1
         return acknowledgement

@@ -34,6 +34,7 @@ StatusOr<ProducerDescription> ParseProducer(const StatusOr<std::string>& respons
     }
     const std::string rolled_back = json.at("rolled_back");
     producer.may_have_unrecorded_rollback = rolled_back == "unrecorded";
+    producer.has_unknown_versions = rolled_back == "unknown";
     if (rolled_back != "none" && !producer.may_have_unrecorded_rollback) {
       producer.undone_batches = rolled_back == "all" ? kAll : kSome;
     }

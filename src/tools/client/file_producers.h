@@ -39,6 +39,7 @@ struct ProducerDescription {
   std::string metadata;  // Bytes; empty if absent.
   UndoneBatches undone_batches = UndoneBatches::kNone;
   bool may_have_unrecorded_rollback = false;
+  bool has_unknown_versions = false;  // That is why undone_batches is kSome.
 };
 
 StatusOr<ProducerDescription> FetchProducer(BlockingClient& client, const std::string& producer_id);

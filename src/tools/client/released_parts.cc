@@ -24,6 +24,7 @@ struct Spelling {
   std::string_view true_text;
   std::string_view false_text;
   bool omits_case_folded_fields = false;  // Neither release matched their columns.
+  uint64_t date_field_mask = 0;  // Bit i: the timestamp field with index i is spelled as a date.
 };
 
 // The second release made booleans canonical, and the first had no timestamps.
@@ -35,9 +36,41 @@ constexpr auto kTimeSpellings = std::to_array<Spelling>({{},
                                                          {"%Y-%m-%dT%H:%M:%E3SZ"},
                                                          {"%Y-%m-%d"},
                                                          {"%s"},
-                                                         {"%s%E3f"}});
+                                                         {"%s%E3f"},
+                                                         {"%Y-%m-%d %H:%M:%E3S"},
+                                                         {"%Y-%m-%d %H:%M:%S+00"},
+                                                         {"%Y-%m-%d %H:%M:%S+00:00"},
+                                                         {"%Y-%m-%d %H:%M:%E3S+00:00"},
+                                                         {"%Y-%m-%dT%H:%M:%S+00:00"}});
 constexpr auto kBooleanSpellings = std::to_array<Spelling>(
     {{}, {"", "True", "False"}, {"", "true", "false"}, {"", "TRUE", "FALSE"}});
+
+// Returns 0 from the 65th timestamp field on.
+uint64_t GetTimestampBit(const model::FeatureSettings& features, size_t slot) {
+  const size_t index = slot + features.timestamp_count - features.categorical.size();
+  return index < 64 ? uint64_t{1} << index : 0;
+}
+
+// pandas omits the times of a column if all of them are midnight. Returns the bits of such fields,
+// judged by the first rows.
+StatusOr<uint64_t> FindDateFields(RowSpool& spool) {
+  constexpr uint64_t kMaxRowCount = 10'000;
+  constexpr int64_t kMillisecondsPerDay = 86'400'000;
+  const model::FeatureSettings& features = spool.options().features;
+  const size_t end_slot = features.categorical.size();
+  uint64_t date_mask = 0;
+  uint64_t time_mask = 0;
+  TableRow row;
+  for (uint64_t index = 0; index < std::min(spool.row_count(), kMaxRowCount); ++index) {
+    RETURN_IF_ERROR(spool.ReadRow(index, row));
+    for (size_t slot = end_slot - features.timestamp_count; slot < end_slot; ++slot) {
+      const std::optional<int64_t> time = ParseUnixMilliseconds(row.values[slot]);
+      if (!time) continue;
+      (*time % kMillisecondsPerDay == 0 ? date_mask : time_mask) |= GetTimestampBit(features, slot);
+    }
+  }
+  return date_mask & ~time_mask;
+}
 
 Status ReadRespelledRow(RowSpool& spool, uint64_t row_index, const Spelling& spelling,
                         TableRow& row) {
@@ -59,8 +92,9 @@ Status ReadRespelledRow(RowSpool& spool, uint64_t row_index, const Spelling& spe
       continue;
     }
     if (const std::optional<int64_t> time = ParseUnixMilliseconds(text)) {
-      text = absl::FormatTime(std::string(spelling.time_format), absl::FromUnixMillis(*time),
-                              absl::UTCTimeZone());
+      const bool is_date = (spelling.date_field_mask & GetTimestampBit(features, slot)) != 0;
+      text = absl::FormatTime(is_date ? "%Y-%m-%d" : std::string(spelling.time_format),
+                              absl::FromUnixMillis(*time), absl::UTCTimeZone());
     }
   }
   return OkStatus();
@@ -149,10 +183,15 @@ std::vector<Spelling> ExpandSpellings(const RowSpool& spool, std::span<const Spe
   return expanded;
 }
 
-std::vector<Spelling> ListTimeSpellings(const RowSpool& spool) {
-  const bool has_timestamps = spool.options().features.timestamp_count > 0;
-  return ExpandSpellings(
-      spool, std::span(kTimeSpellings).first(has_timestamps ? kTimeSpellings.size() : 1));
+StatusOr<std::vector<Spelling>> ListTimeSpellings(RowSpool& spool) {
+  if (spool.options().features.timestamp_count == 0)
+    return ExpandSpellings(spool, std::span(kTimeSpellings).first(1));
+  ASSIGN_OR_RETURN(const uint64_t date_field_mask, FindDateFields(spool));
+  std::vector<Spelling> spellings(kTimeSpellings.begin(), kTimeSpellings.end());
+  for (const Spelling& spelling : std::span(kTimeSpellings).subspan(1)) {
+    if (date_field_mask != 0) spellings.emplace_back(spelling).date_field_mask = date_field_mask;
+  }
+  return ExpandSpellings(spool, spellings);
 }
 
 StatusOr<ReleasedParts> FollowParts(BlockingClient& client, PrefixHashes hashes, RowInterval rows) {
@@ -207,7 +246,8 @@ StatusOr<std::vector<Hash128>> ComputeTextHashes(RowSpool& spool, const Spelling
 StatusOr<ReleasedParts> FindReleasedParts(BlockingClient& client, RowSpool& spool,
                                           uint64_t first_row_index) {
   ReleasedParts best;
-  for (const Spelling& spelling : ListTimeSpellings(spool)) {
+  ASSIGN_OR_RETURN(const auto spellings, ListTimeSpellings(spool));
+  for (const Spelling& spelling : spellings) {
     ASSIGN_OR_RETURN(ReleasedParts found, FollowParts(client, PrefixHashes(spool, spelling),
                                                       {first_row_index, spool.row_count()}));
     const auto get_rank = [](const ReleasedParts& candidate) {
@@ -223,7 +263,8 @@ StatusOr<std::optional<FilePart>> MatchReleasedFirstPart(RowSpool& spool,
                                                          const std::string& producer_id,
                                                          const ProducerDescription& producer) {
   FilePart part{.producer_id = producer_id, .producer = producer};
-  for (const Spelling& spelling : ListTimeSpellings(spool)) {
+  ASSIGN_OR_RETURN(const auto spellings, ListTimeSpellings(spool));
+  for (const Spelling& spelling : spellings) {
     ASSIGN_OR_RETURN(const bool is_match, PrefixHashes(spool, spelling).MatchPart(part));
     if (is_match) return part;
   }

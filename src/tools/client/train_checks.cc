@@ -1,6 +1,7 @@
 #include "tools/client/train_checks.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "api/http/json_text.h"
 #include "api/limits.h"
@@ -15,6 +16,10 @@ namespace {
 using enum ProducerDescription::UndoneBatches;
 
 constexpr std::string_view kRemainderIdPrefix = "remainder:";
+
+bool HasUnknownReleasedVersions(const FilePart& part) {
+  return part.producer.has_unknown_versions && !PartMetadata::Parse(part.producer.metadata);
+}
 
 // Returns advice if the model has some rows of `part`, but perhaps not all.
 std::optional<std::string> ExplainMissingRows(const FilePart& part) {
@@ -231,6 +236,15 @@ std::string AdviseRemainderId(const KnownParts& known) {
       kRemainderIdPrefix);
 }
 
+void ResolveUnknownVersions(KnownParts& known, bool assumes_no_rollback) {
+  for (FilePart& part : known.parts | std::views::reverse) {
+    if (assumes_no_rollback && HasUnknownReleasedVersions(part))
+      part.producer.undone_batches = kNone;
+    if (part.producer.undone_batches != kNone) return;
+    assumes_no_rollback |= PartMetadata::Parse(part.producer.metadata).has_value();
+  }
+}
+
 Status CheckKnownParts(RowSpool& spool, const KnownParts& known) {
   std::vector<RowInterval> undone_rows;
   for (const FilePart& part : known.parts) {
@@ -247,8 +261,11 @@ Status CheckKnownParts(RowSpool& spool, const KnownParts& known) {
         StatusCode::kAlreadyExists,
         "a rollback may have undone some of {}, and the cluster does not record which. "
         "Roll back to a snapshot from before them, and run this command again for "
-        "advice; or give a new --producer-id, which learns the other rows twice",
-        lines);
+        "advice; or give a new --producer-id, which learns the other rows twice{}",
+        lines,
+        HasUnknownReleasedVersions(part)
+            ? ". If no rollback undid any line of this file, pass --assume-no-rollback instead"
+            : "");
   }
   if (undone_rows.empty()) return OkStatus();
   std::vector<RowInterval> learned_rows;

@@ -63,4 +63,8 @@ Status CheckBatchSizes(RowSpool& spool, const FilePart& part, uint32_t batch_row
 Status CheckWorkLimit(BlockingClient& client, RowSpool& spool, RowInterval rows,
                       std::string_view request_key);
 
+// An upgrade may lose the versions of an earlier release's part. Marks such a part as not undone if
+// `assumes_no_rollback` or if a part of this release follows it, unless a later part is undone.
+void ResolveUnknownVersions(KnownParts& known, bool assumes_no_rollback);
+
 }  // namespace neurocut::tools

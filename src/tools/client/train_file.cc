@@ -84,6 +84,7 @@ class Trainer {
       RETURN_IF_ERROR(CheckLastLine(spool_));
     }
     ASSIGN_OR_RETURN(known_, std::move(known));
+    ResolveUnknownVersions(known_, options_.assumes_no_rollback);
     initial_end_row_index_ = known_.GetEndRowIndex();
     const bool compares_row_keys = !known_.name || IsRemainder(known_);
     if (compares_row_keys) {
@@ -119,6 +120,7 @@ class Trainer {
     for (FilePart& part : known_.parts) {
       ASSIGN_OR_RETURN(part.producer, FetchProducer(client_, part.producer_id));
     }
+    ResolveUnknownVersions(known_, options_.assumes_no_rollback);
     RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
     RETURN_IF_ERROR(sender_.CheckRefusedBatches(AdviseRemainderId(known_)));
     const Status status = compares_row_keys ? CheckConcurrentRuns(unsent_rows) : OkStatus();
