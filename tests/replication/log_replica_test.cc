@@ -62,5 +62,40 @@ TEST(LogReplicaTest, LagAfterARepairedReadErrorCausesNoHalt) {
   EXPECT_EQ(RunAfterTransientReadError(/*stalls_write=*/false), OkStatus());
 }
 
+// The fallback is `fallback_lag` versions behind the head. Returns the count of records in memory.
+uint64_t CountResidentRecords(uint64_t record_count, uint64_t fallback_lag) {
+  FakeEnvironment environment({}, NodeId(0));
+  simulation::SimulatedDisk disk;
+  LogReplica log(environment, disk, AppliedBatchTable(Version()));
+  environment.RunAllJobs();
+  wire::Record record;
+  record.set_arithmetic_version(model::kArithmeticVersion);
+  for (uint64_t version = 0; version < record_count; ++version) {
+    record.set_version(version);
+    record.mutable_checkpoint()->set_version(version - std::min(version, fallback_lag));
+    *record.mutable_previous_checkpoint() = record.checkpoint();
+    log.AddRecord(record);
+    record.set_previous_record_hash(*log.FindHash(Version(version)));
+    // A write takes more than one iteration of the event loop.
+    for (int count = 0; count < 4; ++count) {
+      log.Advance();
+      environment.RunAllJobs();
+      environment.AdvanceTime(25ms);
+    }
+  }
+  EXPECT_EQ(log.durable_version(), Version(record_count - 1));
+  uint64_t resident_count = 0;
+  for (uint64_t version = 0; version < record_count; ++version) {
+    resident_count += log.FindRecord(Version(version)) != nullptr ? 1 : 0;
+  }
+  return resident_count;
+}
+
+// Open bug: journal/bug-untrimmed-log-grows-memory.md. Invert the test once it is fixed.
+TEST(LogReplicaTest, KnownIssueEveryUntrimmedRecordStaysInMemory) {
+  EXPECT_LT(CountResidentRecords(1000, /*fallback_lag=*/100), 200);
+  EXPECT_EQ(CountResidentRecords(10'000, /*fallback_lag=*/10'000), 10'000);
+}
+
 }  // namespace
 }  // namespace neurocut::replication
