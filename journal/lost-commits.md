@@ -50,3 +50,4 @@ that period's changes to failure detection.
 
 Gateways store nothing, and servers only checkpoints. If every process restarts and no checkpoint is newer than the
 log, the loss is not detected. Nor is it if the only node that saw it returns after 16 or more epochs of the fork.
+Later fixes [stored the evidence](bug-lost-commits-stop-forgotten.md) and [lifted that bound](bug-many-elections-hide-a-branch.md).

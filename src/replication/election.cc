@@ -24,11 +24,12 @@ bool IsLaterInSameHistory(Epoch node_epoch, Epoch epoch) {
 }  // namespace
 
 Election::Election(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
-                   LogReplica& log, const PeerTracker& peers, ConnectivityMonitor& connectivity,
-                   uint64_t incarnation)
+                   LogReplica& log, const LineageChecker& lineage, const PeerTracker& peers,
+                   ConnectivityMonitor& connectivity, uint64_t incarnation)
     : environment_(environment),
       consensus_(consensus),
       log_(log),
+      lineage_(lineage),
       peers_(peers),
       incarnation_(incarnation),
       locator_(environment.topology()),
@@ -205,17 +206,20 @@ void Election::HandleDivergedRegister(const wire::Decision& decision) {
   const runtime::Topology& topology = environment_.topology();
   const auto has_own_history = [&](NodeId controller) {
     const wire::Record& head = peers_.GetHeartbeat(controller).head();
-    return peers_.IsAlive(controller) && HaveDiverged(head, decision.record()) &&
+    return peers_.IsAlive(controller) &&
+           lineage_.CompareRecords(head, decision.record()) == HistoryRelation::kDiverged &&
            !HaveDiverged(head, *log_.head());
   };
   if (std::ranges::count_if(topology.ListControllers(), has_own_history) >= topology.majority()) {
     accepted_loss_ = log_.head()->accepted_loss();
     return RestoreRegister(decision);
   }
-  environment_.Log(
-      runtime::Severity::kWarning,
-      fmt::format("etcd is at version {} of another history than this controller's log",
-                  decision.record().version()));
+  RejectRegisterValue(decision, "of another history than this controller's log");
+}
+
+void Election::RejectRegisterValue(const wire::Decision& decision, std::string_view reason) {
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("etcd is at version {} {}", decision.record().version(), reason));
   is_coordinator_ = false;
   next_call_time_ = environment_.GetTime() + environment_.tuning().GetReplyTimeout();
 }
@@ -259,12 +263,18 @@ void Election::FinishOperation(const runtime::RegisterValue& value) {
   revision_ = value.revision;
   accepted_loss_ = decision.accepted_loss();
   if (const wire::Record* head = log_.head()) {
-    const bool has_diverged = HaveDiverged(*head, decision.record());
+    const HistoryRelation relation = lineage_.CompareRecord(decision.record());
+    const bool has_diverged = relation == HistoryRelation::kDiverged;
     if (IsAcceptedAsLost(accepted_loss_, head->epoch(), head->version()) ||
         (has_diverged && head->epoch() < accepted_loss_.epoch())) {
       return environment_.Halt(MakeLostLogError(*head));
     }
     if (has_diverged) return HandleDivergedRegister(decision);
+    if (relation == HistoryRelation::kUnknown) {
+      return RejectRegisterValue(decision,
+                                 "of a history that cannot be compared with this controller's log "
+                                 "yet; waiting for a controller with the full lineage");
+    }
   }
   if (operation.known_version &&
       (!decision.has_record() || Version(decision.record().version()) < *operation.known_version)) {

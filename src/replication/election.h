@@ -5,9 +5,11 @@
 #include <deque>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "replication/connectivity_monitor.h"
 #include "replication/coordinator_locator.h"
+#include "replication/lineage_checker.h"
 #include "replication/log_replica.h"
 #include "replication/peer_tracker.h"
 #include "runtime/consensus_register.h"
@@ -23,8 +25,8 @@ class Election {
  public:
   // The reference arguments must outlive this object.
   Election(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
-           LogReplica& log, const PeerTracker& peers, ConnectivityMonitor& connectivity,
-           uint64_t incarnation);
+           LogReplica& log, const LineageChecker& lineage, const PeerTracker& peers,
+           ConnectivityMonitor& connectivity, uint64_t incarnation);
 
   // True once the log's head is at least every record that was committed before this process began.
   bool is_caught_up() const { return is_caught_up_; }
@@ -78,6 +80,8 @@ class Election {
   void WriteWithoutClaim(const wire::Record* record, Epoch epoch);
   void RestoreRegister(const wire::Decision& decision);
   void HandleDivergedRegister(const wire::Decision& decision);
+  // Logs `reason`, and delays the next call of the register.
+  void RejectRegisterValue(const wire::Decision& decision, std::string_view reason);
   // Returns whether it has started a write.
   bool AcceptLossIfRequested(const wire::Record* record);
   void HandleCallError(const Status& error);
@@ -92,6 +96,7 @@ class Election {
   runtime::Environment& environment_;
   runtime::ConsensusRegister& consensus_;
   LogReplica& log_;
+  const LineageChecker& lineage_;
   const PeerTracker& peers_;
   const uint64_t incarnation_;
   CoordinatorLocator locator_;

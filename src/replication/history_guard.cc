@@ -20,13 +20,6 @@ Status StoreLostCommit(runtime::Directory& directory,
   return writer.Publish(kFileName);
 }
 
-const wire::EpochStart* FindEpochStartInLog(const LogReplica& log, uint64_t version) {
-  const AppliedBatchTable& table = log.applied_batch_table();
-  const wire::EpochStart* start = FindEpochStart(*log.head(), version);
-  if (start != nullptr || Version(version) >= table.version()) return start;
-  return FindEpochStart(table.lineage(), version);
-}
-
 }  // namespace
 
 std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_view present_id) {
@@ -50,11 +43,13 @@ StatusOr<std::optional<wire::LostCommit>> HistoryGuard::ReadLostCommit(
 }
 
 HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
-                           const LogReplica& log, runtime::Directory& directory,
-                           std::string cluster_id, std::string accepted_cluster_id)
+                           const LogReplica& log, LineageChecker& lineage,
+                           runtime::Directory& directory, std::string cluster_id,
+                           std::string accepted_cluster_id)
     : environment_(environment),
       consensus_(consensus),
       log_(log),
+      lineage_(lineage),
       directory_(directory),
       cluster_id_(std::move(cluster_id)),
       accepted_cluster_id_(std::move(accepted_cluster_id)),
@@ -127,18 +122,21 @@ bool HistoryGuard::CheckGateway(NodeId gateway, const wire::RecordId& seen_recor
 
 bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& heartbeat) {
   check_times_[controller.value()] = environment_.GetTime();
+  const HistoryRelation relation = lineage_.CompareHeartbeat(controller, heartbeat);
+  WarnIfStillUnknown(controller, relation);
   ObserveAcceptedLoss(heartbeat.accepted_loss());
   if (heartbeat.accepted_loss().epoch() < accepted_loss_.epoch()) return false;
   if (!lost_commit_ && heartbeat.has_lost_commit() &&
       !IsResolved(GetClaim(heartbeat.lost_commit()))) {
     SetLostCommit(heartbeat.lost_commit());
   }
-  const wire::Record* head = log_.head();
-  if (head == nullptr || !HaveDiverged(*head, heartbeat.head())) {
+  if (relation == HistoryRelation::kUnknown) return false;
+  if (relation == HistoryRelation::kSame) {
     // An unconfirmed controller withholds both.
     has_confirmed_peer_ |= heartbeat.has_durable_version() || heartbeat.has_lost_coordinator();
     return true;
   }
+  const wire::Record* head = log_.head();
   // A record from after the acceptance belongs to the history that was kept.
   const bool is_peer_kept = heartbeat.head().epoch() >= accepted_loss_.epoch();
   if (is_peer_kept && head->epoch() < accepted_loss_.epoch()) {
@@ -148,6 +146,25 @@ bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& hea
          environment_.topology().GetName(environment_.self()) + " has another history");
   }
   return false;
+}
+
+void HistoryGuard::WarnIfStillUnknown(NodeId controller, HistoryRelation relation) {
+  if (relation != HistoryRelation::kUnknown) {
+    warning_times_.erase(controller);
+    return;
+  }
+  const TimePoint now = environment_.GetTime();
+  TimePoint& warning_time =
+      warning_times_.try_emplace(controller, now + environment_.tuning().stability_window)
+          .first->second;
+  if (now < warning_time) return;
+  warning_time = kDistantFuture;
+  environment_.Log(
+      runtime::Severity::kWarning,
+      fmt::format(
+          "ignoring {}: no full lineage shows yet that its log and this one have the same history. "
+          "A controller that has missed {} elections needs an empty data directory",
+          environment_.topology().GetName(controller), kMaxFullLineageSize));
 }
 
 void HistoryGuard::ObserveAcceptedLoss(const wire::AcceptedLoss& loss) {
@@ -219,7 +236,7 @@ bool HistoryGuard::ContradictsLog(const wire::RecordId& id) const {
   if (const std::optional<uint64_t> hash = log_.FindHash(Version(id.version()))) {
     return *hash != id.hash();
   }
-  const wire::EpochStart* start = FindEpochStartInLog(log_, id.version());
+  const wire::EpochStart* start = lineage_.FindEpochStartInLog(id.version());
   return start != nullptr && start->id() != id.epoch_id();
 }
 
@@ -227,7 +244,7 @@ bool HistoryGuard::ContradictsLog(const wire::StateId& state) const {
   if (const wire::Record* record = log_.FindRecord(Version(state.version()))) {
     return record->state() != state;
   }
-  const wire::EpochStart* start = FindEpochStartInLog(log_, state.version());
+  const wire::EpochStart* start = lineage_.FindEpochStartInLog(state.version());
   return start != nullptr && !IsAttemptOfEpoch(state.attempt(), *start);
 }
 

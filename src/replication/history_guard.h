@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "replication/lineage_checker.h"
 #include "replication/log_replica.h"
 #include "runtime/consensus_register.h"
 #include "runtime/directory.h"
@@ -35,8 +36,8 @@ class HistoryGuard {
   // `accepted_cluster_id` is that of --accept-lost-commits, or empty. Blocks while it reads a
   // stored failure.
   HistoryGuard(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
-               const LogReplica& log, runtime::Directory& directory, std::string cluster_id,
-               std::string accepted_cluster_id = "");
+               const LogReplica& log, LineageChecker& lineage, runtime::Directory& directory,
+               std::string cluster_id, std::string accepted_cluster_id = "");
 
   // Present while commits are known to be lost.
   const std::optional<wire::LostCommit>& lost_commit() const { return lost_commit_; }
@@ -101,6 +102,7 @@ class HistoryGuard {
   bool CheckRecord(NodeId node, const wire::RecordId& id);
   bool CheckClaim(NodeId node, const Claim& claim);
   void SendLossNotice(NodeId node, wire::LossNotice notice);
+  void WarnIfStillUnknown(NodeId controller, HistoryRelation relation);
   void ReadRegisterIfDue();
   void Fail(NodeId witness, const Claim& claim, std::string_view difference);
   void SetLostCommit(std::optional<wire::LostCommit> lost_commit);
@@ -108,6 +110,7 @@ class HistoryGuard {
   runtime::Environment& environment_;
   runtime::ConsensusRegister& consensus_;
   const LogReplica& log_;
+  LineageChecker& lineage_;
   runtime::Directory& directory_;
   const std::string cluster_id_;
   const std::string accepted_cluster_id_;
@@ -124,6 +127,7 @@ class HistoryGuard {
   std::optional<TimePoint> confirmation_deadline_;
   std::vector<TimePoint> check_times_;             // For each node.
   std::map<NodeId, PendingClaim> pending_claims_;  // The earliest of each node.
+  std::map<NodeId, TimePoint> warning_times_;      // Of controllers with kUnknown.
   bool is_reading_ = false;
   TimePoint last_read_time_ = kDistantPast;
 };

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "replication/lineage.h"
 #include "wire/log.pb.h"
 
 namespace neurocut::replication {
@@ -18,6 +19,7 @@ class IncompleteSnapshot {
   explicit IncompleteSnapshot(wire::AppliedBatchTableSnapshot snapshot);
 
   uint64_t version() const { return snapshot_.version(); }
+  const Lineage& lineage() const { return snapshot_.lineage(); }
   const std::set<uint64_t>& missing_page_hashes() const { return missing_page_hashes_; }
   std::optional<std::string_view> FindPage(uint64_t hash) const;
 

@@ -25,6 +25,13 @@ wire::RecordId MakeRecordId(const wire::Record& record) {
   return id;
 }
 
+wire::VersionId MakeVersionId(const wire::RecordId& record_id) {
+  wire::VersionId id;
+  id.set_version(record_id.version());
+  id.set_epoch_id(record_id.epoch_id());
+  return id;
+}
+
 void AppendEpochStart(uint64_t epoch_id, wire::Record& record) {
   if (record.lineage_size() >= kMaxLineageSize) record.mutable_lineage()->DeleteSubrange(0, 1);
   wire::EpochStart& start = *record.add_lineage();

@@ -24,6 +24,7 @@ using Lineage = google::protobuf::RepeatedPtrField<wire::EpochStart>;  // Oldest
 uint64_t HashRecord(const wire::Record& record);
 
 wire::RecordId MakeRecordId(const wire::Record& record);
+wire::VersionId MakeVersionId(const wire::RecordId& record_id);
 
 // Marks `record`, whose version and epoch are set, as the first of its epoch.
 void AppendEpochStart(uint64_t epoch_id, wire::Record& record);

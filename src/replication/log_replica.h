@@ -40,6 +40,9 @@ class LogReplica {
   bool IsSegmentDurable(runtime::SegmentKey key) const;
   std::optional<uint64_t> FindHash(Version version) const;
   const AppliedBatchTable& applied_batch_table() const { return applied_batch_table_; }
+  const std::optional<IncompleteSnapshot>& incomplete_snapshot() const {
+    return incomplete_snapshot_;
+  }
   // The disk alone suffices to recover the applied batch table and to replay up to this version.
   std::optional<Version> durable_version() const { return durable_version_; }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/lineage.h"
+
 namespace neurocut::replication {
 namespace {
 
@@ -115,7 +117,9 @@ TimePoint QueryRunner::Advance() {
     if (query.reply || (query.message.has_producer_query() && !query.version)) continue;
     if (now >= query.send_time + environment_.tuning().GetPollInterval()) {
       if (query.message.has_producer_query()) {
-        query.message.mutable_producer_query()->set_min_version(query.version->record->version());
+        wire::ProducerQuery& request = *query.message.mutable_producer_query();
+        request.set_min_version(query.version->record->version());
+        *request.mutable_seen_version() = MakeVersionId(versions_.seen_record_id());
       }
       // Only a controller that can answer does.
       environment_.Multicast(environment_.topology().ListControllers(), query.message);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/lineage.h"
 #include "replication/open_segments.h"
 #include "runtime/process_probe.h"
 #include "training/segment_writer.h"
@@ -20,6 +19,7 @@ ControllerNode::ControllerNode(
       log_(environment_, log,
            std::move(initial_applied_batch_table)
                .value_or(replication::AppliedBatchTable(settings.initial_version))),
+      lineage_(log_),
       log_space_(environment_, log),
       peers_(environment_),
       reports_(environment_),
@@ -29,8 +29,9 @@ ControllerNode::ControllerNode(
           environment_, log_, peers_,
           training::kMaxSegmentLifetimeScale * environment_.tuning().segment_lifetime_versions),
       row_reader_(environment_, log_, settings.input_count()),
-      election_(environment_, consensus, log_, peers_, connectivity_, clock_.incarnation()),
-      history_(environment_, consensus, log_, log, options_.cluster_id,
+      election_(environment_, consensus, log_, lineage_, peers_, connectivity_,
+                clock_.incarnation()),
+      history_(environment_, consensus, log_, lineage_, log, options_.cluster_id,
                options_.accepted_cluster_id) {}
 
 void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
@@ -165,7 +166,7 @@ void ControllerNode::HandleVersionRead(NodeId gateway, const wire::VersionRead& 
   // A lost record must not enter the log, which lacks its segments. The successor of a head from
   // before this process's start may be one.
   if (read.has_write_back() && UpdateHeadCommitTime() != kDistantPast &&
-      !replication::HaveDiverged(*log_.head(), read.write_back())) {
+      lineage_.CompareRecord(read.write_back()) == replication::HistoryRelation::kSame) {
     log_.AddRecord(read.write_back());
   }
   // Until then, this controller may know less than it told gateways before its restart.
@@ -190,8 +191,14 @@ void ControllerNode::HandleVersionRead(NodeId gateway, const wire::VersionRead& 
   environment_.Send(gateway, message);
 }
 
+bool ControllerNode::IsTableCurrent(uint64_t min_version,
+                                    const wire::VersionId& seen_version) const {
+  return history_.is_confirmed() && lineage_.IsInHistory(seen_version) &&
+         log_.applied_batch_table().version() >= Version(min_version);
+}
+
 void ControllerNode::HandleProducerQuery(NodeId gateway, const wire::ProducerQuery& query) {
-  if (log_.applied_batch_table().version() < Version(query.min_version())) return;
+  if (!IsTableCurrent(query.min_version(), query.seen_version())) return;
   wire::Envelope message;
   message.mutable_query_reply()->set_request_id(query.request_id());
   message.mutable_query_reply()->set_applied_batch_table_version(
@@ -213,7 +220,7 @@ void ControllerNode::HandleProducerQuery(NodeId gateway, const wire::ProducerQue
 // one.
 void ControllerNode::HandleExportStart(NodeId gateway, const wire::ExportRequest& request) {
   const wire::Record* record = log_.FindRecord(log_.applied_batch_table().version());
-  if (record == nullptr || record->version() < request.min_version()) return;
+  if (record == nullptr || !IsTableCurrent(request.min_version(), request.seen_version())) return;
   if (!BeginRead(request.request_id())) return;
   wire::Envelope message;
   message.mutable_export_reply()->set_request_id(request.request_id());
@@ -244,7 +251,7 @@ bool ControllerNode::BeginRead(uint64_t request_id) {
 
 void ControllerNode::HandleLogRead(NodeId gateway, wire::ExportRequest& request) {
   const uint64_t request_id = request.request_id();
-  if (!BeginRead(request_id)) return;
+  if (!lineage_.IsInHistory(request.seen_version()) || !BeginRead(request_id)) return;
   wire::LogCursor& cursor = *request.mutable_log_read()->mutable_cursor();
   // A process may have started with another disk, whose files have the same numbers.
   if (cursor.incarnation() != clock_.incarnation()) cursor.Clear();
@@ -362,6 +369,7 @@ void ControllerNode::SendHeartbeatIfDue(std::span<const runtime::SegmentKey> ope
   heartbeat.set_lacks_retained_log(retained_log_repairer_.is_incomplete());
   heartbeat.set_log_space(log_space_.space());
   election_.FillHeartbeat(heartbeat);
+  lineage_.FillHeartbeat(heartbeat);
   *heartbeat.mutable_failures() = environment_.MakeReport();
   if (!history_.is_confirmed()) heartbeat.set_has_lost_coordinator(false);
   if (history_.lost_commit()) *heartbeat.mutable_lost_commit() = *history_.lost_commit();

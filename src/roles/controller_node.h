@@ -7,6 +7,7 @@
 #include "model/settings.h"
 #include "replication/election.h"
 #include "replication/history_guard.h"
+#include "replication/lineage_checker.h"
 #include "replication/log_repairer.h"
 #include "replication/log_replica.h"
 #include "replication/log_space_monitor.h"
@@ -52,6 +53,8 @@ class ControllerNode final : public runtime::Node {
   void SendHistoryError(NodeId sender, const wire::Envelope& request);
   TimePoint UpdateHeadCommitTime();
   void HandleVersionRead(NodeId gateway, const wire::VersionRead& read);
+  // Whether the applied batch table has reached `min_version` in the history of `seen_version`.
+  bool IsTableCurrent(uint64_t min_version, const wire::VersionId& seen_version) const;
   void HandleProducerQuery(NodeId gateway, const wire::ProducerQuery& query);
   void HandleAppliedBatchTablePageRead(NodeId gateway, const wire::ExportRequest& request);
   void HandleExportStart(NodeId gateway, const wire::ExportRequest& request);
@@ -72,6 +75,7 @@ class ControllerNode final : public runtime::Node {
   const ControllerOptions options_;
   runtime::TimestampClock clock_;
   replication::LogReplica log_;
+  replication::LineageChecker lineage_;
   replication::LogSpaceMonitor log_space_;
   replication::PeerTracker peers_;
   replication::ReportTable reports_;

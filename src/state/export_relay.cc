@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/directory/model_file.h"
+#include "replication/lineage.h"
 
 namespace neurocut::state {
 namespace {
@@ -125,6 +126,7 @@ TimePoint ExportRelay::SendCallIfDue(Call& call) {
   }
   if (const TimePoint now = environment_.GetTime(); now >= call.send_time) {
     if (call.send_time != kDistantPast) failed_nodes_.insert(call.candidates.back());
+    *call.request.mutable_seen_version() = replication::MakeVersionId(versions_.seen_record_id());
     wire::Envelope message;
     *message.mutable_export_request() = call.request;
     environment_.Send(call.candidates.front(), message);

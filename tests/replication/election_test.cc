@@ -43,10 +43,11 @@ class SingleControllerElectionTest : public testing::Test, public runtime::Conse
   FakeEnvironment environment_{topology_, topology_.GetController(0)};
   simulation::SimulatedDisk disk_;
   LogReplica log_{environment_, disk_, AppliedBatchTable(Version())};
+  LineageChecker lineage_{log_};
   PeerTracker peers_{environment_};
   ReportTable reports_{environment_};
   ConnectivityMonitor connectivity_{environment_, peers_, reports_};
-  Election election_{environment_, *this, log_, peers_, connectivity_, 1};
+  Election election_{environment_, *this, log_, lineage_, peers_, connectivity_, 1};
   runtime::RegisterValue value_;
 };
 

@@ -53,7 +53,8 @@ class HistoryGuardTest : public testing::Test, public runtime::ConsensusRegister
   FakeEnvironment environment_{topology_, topology_.GetController(0)};
   simulation::SimulatedDisk disk_;
   LogReplica log_{environment_, disk_, AppliedBatchTable(Version())};
-  HistoryGuard guard_{environment_, *this, log_, disk_, "cluster"};
+  LineageChecker lineage_{log_};
+  HistoryGuard guard_{environment_, *this, log_, lineage_, disk_, "cluster"};
   const wire::Record head_ = MakeSuccessor({}, 1);
   Handler on_read_;
 };
@@ -159,6 +160,88 @@ TEST_F(HistoryGuardTest, NamesALostStateThatPrecedesTheLogByItsAttemptNumber) {
   EXPECT_FALSE(is_kept(GetFirstAttemptNumber(kLostEpochId) + 7));
   EXPECT_FALSE(is_kept(GetFirstAttemptNumber(0) + 7));
   EXPECT_FALSE(guard_.lost_commit());
+}
+
+// A controller whose history continues `record` for `election_count` epochs.
+struct LaterController {
+  LaterController(const runtime::Topology& topology, wire::Record record, int election_count)
+      : environment(topology, topology.GetController(1)) {
+    environment.RunAllJobs();
+    for (int index = 0; index < election_count; ++index) {
+      record = MakeSuccessor(record, 100 + index);
+      table.ApplyRecord(record, {});
+    }
+    log.AddRecord(record);
+  }
+
+  void InstallTable() { log.InstallAppliedBatchTable(table.MakeSnapshot()); }
+
+  wire::Heartbeat AnswerHeartbeat(const wire::Record& peer_head) {
+    wire::Heartbeat heartbeat;
+    *heartbeat.mutable_head() = peer_head;
+    lineage.CompareHeartbeat(environment.topology().GetController(0), heartbeat);
+    *heartbeat.mutable_head() = *log.head();
+    lineage.FillHeartbeat(heartbeat);
+    return heartbeat;
+  }
+
+  FakeEnvironment environment;
+  simulation::SimulatedDisk disk;
+  AppliedBatchTable table{Version()};
+  LogReplica log{environment, disk, AppliedBatchTable(Version())};
+  LineageChecker lineage{log};
+};
+
+TEST_F(HistoryGuardTest, AcceptsAMuchLaterHeadOnlyIfItsAncestorIsTheOwnHead) {
+  LaterController peer(topology_, head_, 2 * kMaxLineageSize);
+  EXPECT_FALSE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+  peer.InstallTable();
+  EXPECT_TRUE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+
+  log_.AddRecord(MakeSuccessor(head_, 2));
+  EXPECT_FALSE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+  EXPECT_FALSE(guard_.lost_commit());
+  EXPECT_EQ(lineage_.CompareRecord(*peer.log.head()), HistoryRelation::kUnknown);
+
+  EXPECT_FALSE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(*log_.head())));
+  EXPECT_TRUE(guard_.lost_commit());
+  EXPECT_EQ(lineage_.CompareRecord(*peer.log.head()), HistoryRelation::kDiverged);
+  EXPECT_EQ(lineage_.CompareRecords(head_, *peer.log.head()), HistoryRelation::kUnknown);
+}
+
+TEST_F(HistoryGuardTest, RefusesAHeadBeyondTheFullLineageWithoutStopping) {
+  LaterController peer(topology_, head_, kMaxFullLineageSize);
+  peer.InstallTable();
+  EXPECT_EQ(peer.lineage.CompareRecord(head_), HistoryRelation::kUnknown);
+  EXPECT_FALSE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+  EXPECT_FALSE(guard_.lost_commit());
+}
+
+TEST_F(HistoryGuardTest, AcceptsAMuchLaterHeadIfAnEarlierReleaseDroppedTheOwnEpoch) {
+  wire::Record record = head_;
+  record.clear_lineage();
+  LaterController peer(topology_, record, kMaxLineageSize);
+  peer.InstallTable();
+  EXPECT_EQ(peer.lineage.CompareRecord(head_), HistoryRelation::kSame);
+  EXPECT_TRUE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+}
+
+TEST_F(HistoryGuardTest, AcceptedLossProvesThatAMuchLaterRecordHasDiverged) {
+  const LaterController peer(topology_, head_, 2 * kMaxLineageSize);
+  wire::Record record = MakeSuccessor(head_, 2);
+  record.mutable_accepted_loss()->set_epoch(1'000'000);
+  record.mutable_accepted_loss()->set_first_version(record.version());
+  log_.AddRecord(record);
+  EXPECT_EQ(lineage_.CompareRecord(*peer.log.head()), HistoryRelation::kDiverged);
+}
+
+TEST_F(HistoryGuardTest, VersionIsInTheHistoryIfTheLogHasReachedItsEpoch) {
+  wire::VersionId id = MakeVersionId(MakeRecordId(head_));
+  EXPECT_TRUE(lineage_.IsInHistory(id));
+  id.set_version(id.version() + 1);
+  EXPECT_TRUE(lineage_.IsInHistory(id));
+  log_.AddRecord(MakeSuccessor(head_, 2));
+  EXPECT_FALSE(lineage_.IsInHistory(id));
 }
 
 TEST(LineageTest, FullLineageHasEachOfTheNewestEpochsOnce) {

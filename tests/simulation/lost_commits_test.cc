@@ -179,6 +179,74 @@ class LostCommitsTest : public testing::TestWithParam<int>, public Observer {
     scheduler_.RunFor(end_time - 1s - scheduler_.now());
   }
 
+  // Runs more elections than the lineage of a record lists.
+  void RunManyElections() {
+    for (int index = 0; index <= replication::kMaxLineageSize; ++index) {
+      const uint64_t epoch = GetHead().epoch();
+      cluster_.Kill(cluster_.GetCoordinator(), Crash::kProcess, 10ms);
+      ASSERT_TRUE(scheduler_.RunUntil([&] { return GetHead().epoch() > epoch; }, kTimeout));
+    }
+    TrainBatches(1);
+  }
+
+  // Runs `extend_lost_history`, and then restarts every node with its disk from before that.
+  // Returns the controllers' data of the lost history.
+  ControllerBackup ForkWithoutWitness(const std::function<void()>& extend_lost_history) {
+    const runtime::RegisterValue value = cluster_.consensus().value();
+    std::vector<SimulatedDisk::Image> disks;
+    for (const NodeId node : cluster_.ListNodes()) {
+      disks.push_back(cluster_.GetMachine(node).disk.CopyImage());
+    }
+    const uint64_t next_sequence = next_sequence_;
+    TrainBatches(10);
+    extend_lost_history();
+    for (const NodeId node : cluster_.ListNodes()) cluster_.Kill(node, Crash::kProcess, 500ms);
+    scheduler_.RunFor(100ms);
+    lost_version_ = GetHead().version();
+    ControllerBackup lost_history = BackUpControllers(cluster_);
+    cluster_.consensus().RestoreValue(value);
+    for (const NodeId node : cluster_.ListNodes()) {
+      cluster_.GetMachine(node).disk.RestoreImage(disks[node.value()]);
+    }
+    next_sequence_ = next_sequence;
+    TrainBatches(3);
+    return lost_history;
+  }
+
+  // The lineage of the lost head starts long after the present head's version.
+  ControllerBackup ForkFromLongHistory() {
+    return ForkWithoutWitness([this] {
+      scheduler_.RunFor(15s);
+      RunManyElections();
+    });
+  }
+
+  // Restarts a controller that is not the coordinator with its log in `backup`, and returns it.
+  NodeId RestoreFollower(const ControllerBackup& backup) {
+    const uint32_t index = cluster_.GetCoordinator() == topology_.GetController(0) ? 1 : 0;
+    const NodeId follower = topology_.GetController(index);
+    cluster_.Kill(follower, Crash::kProcess, 200ms);
+    scheduler_.RunFor(100ms);
+    cluster_.GetMachine(follower).disk.RestoreImage(backup.logs[index]);
+    return follower;
+  }
+
+  // Neither the register nor the log of a controller other than `witness` may take the lost head.
+  void ExpectStopInPresentHistory(NodeId witness) {
+    uint64_t max_head_version = 0;
+    cluster_.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
+      if (sender != witness) {
+        max_head_version = std::max(max_head_version, message.heartbeat().head().version());
+      }
+      return true;
+    });
+    scheduler_.RunFor(3s);
+    cluster_.set_interceptor(nullptr);
+    EXPECT_LT(max_head_version, lost_version_);
+    EXPECT_LT(GetHead().version(), lost_version_);
+    ExpectStop("");
+  }
+
   const std::unique_ptr<model::Network> model_ = MakeScenarioModel(1);
   Scheduler scheduler_{static_cast<uint64_t>(GetParam()), nullptr};
   SimulatedCluster cluster_{scheduler_, *model_, {}};
@@ -305,6 +373,68 @@ TEST_P(LostCommitsTest, StatesOfForksWithTheSameEpochNumberAreDistinct) {
   scheduler_.RunFor(3s);
   ExpectStop("server-2");
   EXPECT_EQ(contradicting_report_count, 0) << "the epoch number alone shows the fork";
+}
+
+TEST_P(LostCommitsTest, LateControllerIsManyElectionsAhead) {
+  ExpectStopInPresentHistory(RestoreFollower(ForkFromLongHistory()));
+}
+
+TEST_P(LostCommitsTest, LateControllerIsManyElectionsAheadAndSeedsTheRegister) {
+  const ControllerBackup lost_history = ForkFromLongHistory();
+  for (const NodeId node : topology_.ListControllers()) cluster_.Kill(node, Crash::kProcess, 200ms);
+  const NodeId witness = RestoreFollower(lost_history);
+  cluster_.consensus().RestoreValue(lost_history.value);
+  // The others read the register before they get a heartbeat of the lost history.
+  cluster_.network().AddCut({witness}, ListNodesExcept(witness), CutKind::kReset, 1s);
+  ExpectStopInPresentHistory(witness);
+}
+
+TEST_P(LostCommitsTest, LateControllerIsManyElectionsBehind) {
+  const ControllerBackup lost_history = ForkWithoutWitness([] {});
+  scheduler_.RunFor(5s);
+  ASSERT_GT(GetHead().version(), lost_version_);
+  RunManyElections();
+  WaitForCheckpoint();
+  RestoreFollower(lost_history);
+  scheduler_.RunFor(2s);
+  ExpectStop("controller-");
+}
+
+TEST_P(LostCommitsTest, ControllerOfTheSameHistoryRejoinsAfterManyElections) {
+  RunManyElections();
+  WaitForCheckpoint();
+  RestoreFollower(backup_);
+  scheduler_.RunFor(1s);  // Its etcd member needs both others to rejoin.
+  cluster_.Kill(cluster_.GetCoordinator(), Crash::kProcess, 1h);
+  TrainBatches(3);
+}
+
+TEST_P(LostCommitsTest, IsolatedControllerOfALostHistoryAnswersNoQuery) {
+  const NodeId witness = RestoreFollower(ForkWithoutWitness([this] { scheduler_.RunFor(15s); }));
+  // It gets no reports either. After an accepted loss they would not stop it.
+  cluster_.set_interceptor([witness](NodeId sender, NodeId receiver, wire::Envelope& message) {
+    if (message.has_producer_query() || message.has_export_request()) return receiver == witness;
+    return sender == witness ? !message.has_heartbeat() : receiver != witness;
+  });
+  scheduler_.RunFor(1s);
+  const auto send_export_request = [&](wire::ExportRequest::Action action) {
+    wire::ExportRequest request;
+    request.set_action(action);
+    request.mutable_log_read()->set_controller_index(topology_.GetControllerIndex(witness));
+    return CallGateway<wire::ExportReply>(
+        0, [request](auto& gateway, const auto& on_reply) { gateway.Export(request, on_reply); });
+  };
+  // A gateway returns the reply to a query once the present history has reached its version.
+  ASSERT_TRUE(
+      scheduler_.RunUntil([&] { return GetHead().version() + 8 == lost_version_; }, kTimeout));
+  Status query_status;
+  cluster_.CallGateway(topology_.GetGateway(0), [&](runtime::GatewayService& gateway) {
+    gateway.GetProducer("producer", [&](const auto& reply) { query_status = reply.status(); });
+  });
+  EXPECT_TRUE(absl::IsUnavailable(send_export_request(wire::ExportRequest::START).status()));
+  EXPECT_TRUE(absl::IsUnavailable(send_export_request(wire::ExportRequest::READ_LOG).status()));
+  scheduler_.RunFor(3s);
+  EXPECT_TRUE(absl::IsUnavailable(query_status));
 }
 
 TEST(LostCommitsScenarioTest, RestoringTheNewestDisksResumesWithEveryPromiseKept) {

@@ -1,0 +1,20 @@
+# After 16 elections, controllers took a lost history for their own
+
+Found by a model testing the operator's runbooks, as `returning-controller-replaces-present-history`, `cold-start-undoes-accepted-loss`
+and `late-controller-of-lost-branch-joins`.
+
+- **How it showed.** A cluster continued from old disks, and one controller returned with its disk of the lost history. If that history was longer by 16
+  elections, its head entered every log, by a heartbeat or as the seed of etcd. The present history was trimmed, and acknowledged batches were lost.
+  If the present history was the longer one, the controller joined, and `archive` copied its lost steps and gave wrong scores.
+- **Cause.** Heads were compared by their own lineages of 16 epochs, and no overlap counted as the same history.
+- **Fix.** `LineageChecker` has a third result, unknown, with which a record enters no log. Heartbeats, the register and write-backs all use it.
+  The controller with the later head decides by its full lineage, and its heartbeats name the epoch that it has at the other's head version.
+  The register's record has diverged if it shares an epoch with a head that was rejected in this way, or if the log's accepted loss covers it.
+- **Rejected on paper.** A full lineage in heartbeats takes up to 200 kB each. Restoring the register whenever a majority's logs are far behind it
+  would fork the history if those two disks are only old.
+- **Tests.** `LostCommitsTest.LateControllerIsManyElections*`, `ControllerOfTheSameHistoryRejoinsAfterManyElections`, and `HistoryGuardTest.*MuchLater*`.
+- **Cost.** A controller that has missed 16 elections rejoins one exchange of heartbeats later. After 10,000 it is refused, logs the cause,
+  and needs an empty disk. Heartbeats have a new field.
+- **Limits.** Epochs that an earlier release has dropped leave no evidence, and count as the same history. So does the report of a server or gateway
+  that has missed 10,000 elections. If a lost history seeds etcd before any acceptance, and its controller is removed before it has sent a heartbeat,
+  the others wait with their logs intact until it returns.

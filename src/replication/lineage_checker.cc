@@ -1,0 +1,116 @@
+#include "replication/lineage_checker.h"
+
+#include <algorithm>
+
+#include "replication/lineage.h"
+
+namespace neurocut::replication {
+namespace {
+
+HistoryRelation CompareEpochIds(uint64_t left_id, uint64_t right_id) {
+  return left_id == right_id || left_id == 0 || right_id == 0 ? HistoryRelation::kSame
+                                                              : HistoryRelation::kDiverged;
+}
+
+bool HasDroppedEpochOf(const wire::Record& record, uint64_t version) {
+  return record.lineage_size() >= kMaxLineageSize && version < record.lineage(0).version();
+}
+
+// Returns nullptr unless a full lineage has passed `version`. A snapshot that lacks pages counts,
+// because only the peer that is being compared may have them.
+const Lineage* FindFullLineage(const LogReplica& log, uint64_t version) {
+  const AppliedBatchTable& table = log.applied_batch_table();
+  if (Version(version) < table.version()) return &table.lineage();
+  const std::optional<IncompleteSnapshot>& snapshot = log.incomplete_snapshot();
+  return snapshot && version < snapshot->version() ? &snapshot->lineage() : nullptr;
+}
+
+}  // namespace
+
+const wire::EpochStart* LineageChecker::FindEpochStartInLog(uint64_t version) const {
+  const wire::Record* record = log_.FindRecord(Version(version));
+  const wire::EpochStart* start =
+      FindEpochStart(record != nullptr ? *record : *log_.head(), version);
+  const Lineage* lineage = FindFullLineage(log_, version);
+  return start != nullptr || lineage == nullptr ? start : FindEpochStart(*lineage, version);
+}
+
+std::optional<uint64_t> LineageChecker::FindEpochId(uint64_t version) const {
+  const wire::Record* head = log_.head();
+  if (head == nullptr || version > head->version()) return std::nullopt;
+  if (const wire::EpochStart* start = FindEpochStartInLog(version)) return start->id();
+  const Lineage* lineage = FindFullLineage(log_, version);
+  if (HasDroppedEpochOf(*head, version) &&
+      (lineage == nullptr || lineage->size() >= kMaxFullLineageSize)) {
+    return std::nullopt;
+  }
+  return 0;
+}
+
+HistoryRelation LineageChecker::CompareRecord(const wire::Record& record) const {
+  return log_.head() == nullptr ? HistoryRelation::kSame : CompareRecords(*log_.head(), record);
+}
+
+HistoryRelation LineageChecker::CompareRecords(const wire::Record& own_record,
+                                               const wire::Record& record) const {
+  const uint64_t version = std::min(own_record.version(), record.version());
+  if (HasDroppedEpochOf(record, version)) {
+    const auto has_diverged = [this, version](const wire::EpochStart& start) {
+      const auto found = diverged_versions_.find(start.id());
+      return found != diverged_versions_.end() && found->second <= version;
+    };
+    return IsAcceptedAsLost(own_record.accepted_loss(), record.epoch(), record.version()) ||
+                   std::ranges::any_of(record.lineage(), has_diverged)
+               ? HistoryRelation::kDiverged
+               : HistoryRelation::kUnknown;
+  }
+  if (!HasDroppedEpochOf(own_record, version)) {
+    return HaveDiverged(own_record, record) ? HistoryRelation::kDiverged : HistoryRelation::kSame;
+  }
+  const wire::EpochStart* start = FindEpochStart(record, version);
+  if (start == nullptr) return HistoryRelation::kSame;
+  const std::optional<uint64_t> own_id = FindEpochId(version);
+  return own_id ? CompareEpochIds(*own_id, start->id()) : HistoryRelation::kUnknown;
+}
+
+HistoryRelation LineageChecker::CompareHeartbeat(NodeId controller,
+                                                 const wire::Heartbeat& heartbeat) {
+  if (!heartbeat.has_head()) return HistoryRelation::kSame;
+  peer_head_versions_[controller] = heartbeat.head().version();
+  const HistoryRelation relation = CompareRecord(heartbeat.head());
+  if (relation != HistoryRelation::kUnknown) return relation;
+  for (const wire::VersionId& ancestor : heartbeat.ancestors()) {
+    const std::optional<uint64_t> own_id = FindEpochId(ancestor.version());
+    if (!own_id) continue;
+    if (CompareEpochIds(*own_id, ancestor.epoch_id()) == HistoryRelation::kDiverged) {
+      // All these epochs start after the ancestor, so none of them is in the log's history.
+      for (const wire::EpochStart& start : heartbeat.head().lineage()) {
+        diverged_versions_.try_emplace(start.id(), ancestor.version());
+      }
+      return HistoryRelation::kDiverged;
+    }
+    // The histories may diverge after an earlier common version.
+    if (ancestor.version() == log_.head()->version()) return HistoryRelation::kSame;
+  }
+  return HistoryRelation::kUnknown;
+}
+
+void LineageChecker::FillHeartbeat(wire::Heartbeat& heartbeat) const {
+  if (log_.head() == nullptr) return;
+  for (const auto& [controller, version] : peer_head_versions_) {
+    if (!HasDroppedEpochOf(*log_.head(), version)) continue;
+    if (const std::optional<uint64_t> epoch_id = FindEpochId(version)) {
+      wire::VersionId& ancestor = *heartbeat.add_ancestors();
+      ancestor.set_version(version);
+      ancestor.set_epoch_id(*epoch_id);
+    }
+  }
+}
+
+bool LineageChecker::IsInHistory(const wire::VersionId& id) const {
+  return id.epoch_id() == 0 ||
+         (log_.head() != nullptr &&
+          FindEpochId(std::min(id.version(), log_.head()->version())) == id.epoch_id());
+}
+
+}  // namespace neurocut::replication

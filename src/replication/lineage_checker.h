@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "replication/log_replica.h"
+
+namespace neurocut::replication {
+
+enum class HistoryRelation {
+  kSame,  // One record descends from the other, or a release without lineages left no evidence.
+  kDiverged,
+  kUnknown,  // The record must not enter the log, but proves no loss either.
+};
+
+// Decides whether a record from another node or the register is of one log's history.
+//
+// The log's own lineages settle that for an earlier record. A later record's lineage may not reach
+// back to the log's head. Then only a controller with that record can compare the two, so its
+// heartbeats name the epoch that committed each lagging peer's head version in its own history.
+class LineageChecker {
+ public:
+  // `log` must outlive this object.
+  explicit LineageChecker(const LogReplica& log) : log_(log) {}
+
+  // Compares `record` with the log's head. An empty log gives kSame.
+  HistoryRelation CompareRecord(const wire::Record& record) const;
+  // `own_record` must be of the log's history.
+  HistoryRelation CompareRecords(const wire::Record& own_record, const wire::Record& record) const;
+  // Compares the sender's head, and keeps the evidence for later comparisons and FillHeartbeat.
+  HistoryRelation CompareHeartbeat(NodeId controller, const wire::Heartbeat& heartbeat);
+  // Sets the ancestors.
+  void FillHeartbeat(wire::Heartbeat& heartbeat) const;
+  // Whether the log has reached the epoch of `id`, and does not leave it before id.version().
+  bool IsInHistory(const wire::VersionId& id) const;
+
+  // The epoch that committed `version`, or nullptr if it is unknown. Requires a head at or after
+  // `version`.
+  const wire::EpochStart* FindEpochStartInLog(uint64_t version) const;
+
+ private:
+  // 0 if `version` precedes the lineages that earlier releases kept. Absent if it follows the head,
+  // the applied batch table has yet to catch up, or the full lineage has dropped the epoch.
+  std::optional<uint64_t> FindEpochId(uint64_t version) const;
+
+  const LogReplica& log_;
+  std::map<NodeId, uint64_t> peer_head_versions_;
+  // By the id of an epoch of another history: a version at which that history differs from the log.
+  std::map<uint64_t, uint64_t> diverged_versions_;
+};
+
+}  // namespace neurocut::replication
