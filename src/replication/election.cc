@@ -261,21 +261,19 @@ void Election::FinishOperation(const runtime::RegisterValue& value) {
                   decision.format_version(), kDecisionFormatVersion));
   }
   revision_ = value.revision;
-  accepted_loss_ = decision.accepted_loss();
   if (const wire::Record* head = log_.head()) {
     const HistoryRelation relation = lineage_.CompareRecord(decision.record());
-    const bool has_diverged = relation == HistoryRelation::kDiverged;
-    if (IsAcceptedAsLost(accepted_loss_, head->epoch(), head->version()) ||
-        (has_diverged && head->epoch() < accepted_loss_.epoch())) {
-      return environment_.Halt(MakeLostLogError(*head));
-    }
-    if (has_diverged) return HandleDivergedRegister(decision);
+    if (relation == HistoryRelation::kDiverged) return HandleDivergedRegister(decision);
     if (relation == HistoryRelation::kUnknown) {
       return RejectRegisterValue(decision,
                                  "of a history that cannot be compared with this controller's log "
                                  "yet; waiting for a controller with the full lineage");
     }
+    if (IsAcceptedAsLost(decision.accepted_loss(), head->epoch(), head->version())) {
+      return environment_.Halt(MakeLostLogError(*head));
+    }
   }
+  accepted_loss_ = decision.accepted_loss();
   if (operation.known_version &&
       (!decision.has_record() || Version(decision.record().version()) < *operation.known_version)) {
     return RestoreRegister(decision);

@@ -20,6 +20,11 @@ Status StoreLostCommit(runtime::Directory& directory,
   return writer.Publish(kFileName);
 }
 
+std::string DescribeMissingAcceptance(const wire::AcceptedLoss& loss) {
+  return fmt::format("it follows the acceptance of cluster id {}, which they lack",
+                     loss.cluster_id());
+}
+
 }  // namespace
 
 std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_view present_id) {
@@ -124,13 +129,13 @@ bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& hea
   check_times_[controller.value()] = environment_.GetTime();
   const HistoryRelation relation = lineage_.CompareHeartbeat(controller, heartbeat);
   WarnIfStillUnknown(controller, relation);
+  if (!CheckAcceptedLoss(controller, heartbeat, relation)) return false;
   ObserveAcceptedLoss(heartbeat.accepted_loss());
   if (heartbeat.accepted_loss().epoch() < accepted_loss_.epoch()) return false;
   if (!lost_commit_ && heartbeat.has_lost_commit() &&
       !IsResolved(GetClaim(heartbeat.lost_commit()))) {
     SetLostCommit(heartbeat.lost_commit());
   }
-  if (relation == HistoryRelation::kUnknown) return false;
   if (relation == HistoryRelation::kSame) {
     // An unconfirmed controller withholds both.
     has_confirmed_peer_ |= heartbeat.has_durable_version() || heartbeat.has_lost_coordinator();
@@ -146,6 +151,46 @@ bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& hea
          environment_.topology().GetName(environment_.self()) + " has another history");
   }
   return false;
+}
+
+// Each history numbers its own acceptances, so a higher epoch does not prove that an acceptance is
+// the later one. The history in the logs of a majority is the present one.
+bool HistoryGuard::CheckAcceptedLoss(NodeId controller, const wire::Heartbeat& heartbeat,
+                                     HistoryRelation relation) {
+  const wire::AcceptedLoss& loss = heartbeat.accepted_loss();
+  const bool is_excluded = IsLogExcluded(loss, relation);
+  if (!is_excluded && relation == HistoryRelation::kUnknown) return false;
+  const bool was_excluded = std::exchange(is_excluded_by_peer_[controller], is_excluded);
+  if (!is_excluded) return true;
+  const auto count_peers = [this](bool expected) {
+    return std::ranges::count_if(is_excluded_by_peer_, [&](const auto& entry) {
+      return entry.second == expected && IsReporting(entry.first);
+    });
+  };
+  const runtime::Topology& topology = environment_.topology();
+  if (count_peers(true) >= topology.majority()) {
+    environment_.Halt(MakeLostLogError(*log_.head()));
+  } else if (count_peers(false) + 1 >= topology.majority()) {
+    wire::RecordId id = MakeRecordId(heartbeat.head());
+    *id.mutable_accepted_loss() = loss;
+    if (!heartbeat.has_head()) id.clear_hash();
+    Fail(controller, id, DescribeMissingAcceptance(loss));
+  } else if (!was_excluded) {
+    environment_.Log(
+        runtime::Severity::kWarning,
+        fmt::format(
+            "ignoring {}: its cluster id {} excludes commits of this controller's log. If that id "
+            "is the present one, start this controller with an empty data directory",
+            topology.GetName(controller), loss.cluster_id()));
+  }
+  return false;
+}
+
+bool HistoryGuard::IsLogExcluded(const wire::AcceptedLoss& loss, HistoryRelation relation) const {
+  const wire::Record* head = log_.head();
+  return head != nullptr && loss.epoch() > accepted_loss_.epoch() &&
+         (relation == HistoryRelation::kDiverged ||
+          IsAcceptedAsLost(loss, head->epoch(), head->version()));
 }
 
 void HistoryGuard::WarnIfStillUnknown(NodeId controller, HistoryRelation relation) {
@@ -316,13 +361,13 @@ void HistoryGuard::ReadRegisterIfDue() {
         is_reading_ = false;
         wire::Decision decision;
         if (!value.ok() || !decision.ParseFromString(value->bytes)) return;
-        ObserveAcceptedLoss(decision.accepted_loss());
+        const HistoryRelation relation = lineage_.CompareRecord(decision.record());
+        if (relation == HistoryRelation::kUnknown) return;
+        if (relation == HistoryRelation::kSame) ObserveAcceptedLoss(decision.accepted_loss());
         if (IsResolved(claim)) return;
         if (const auto* id = std::get_if<wire::RecordId>(&claim);
             id != nullptr && id->accepted_loss().epoch() > accepted_loss_.epoch()) {
-          return Fail(node, claim,
-                      fmt::format("it follows the acceptance of cluster id {}, which they lack",
-                                  id->accepted_loss().cluster_id()));
+          return Fail(node, claim, DescribeMissingAcceptance(id->accepted_loss()));
         }
         if (decision.has_record() && decision.record().version() >= GetVersion(claim)) return;
         Fail(node, claim,

@@ -102,6 +102,12 @@ class HistoryGuard {
   bool CheckRecord(NodeId node, const wire::RecordId& id);
   bool CheckClaim(NodeId node, const Claim& claim);
   void SendLossNotice(NodeId node, wire::LossNotice notice);
+  // Returns false if the sender's accepted loss may exclude the log. Halts the node if that of a
+  // majority does, and stops the cluster if that of a minority does.
+  bool CheckAcceptedLoss(NodeId controller, const wire::Heartbeat& heartbeat,
+                         HistoryRelation relation);
+  // `relation` is that of the history which has accepted `loss`.
+  bool IsLogExcluded(const wire::AcceptedLoss& loss, HistoryRelation relation) const;
   void WarnIfStillUnknown(NodeId controller, HistoryRelation relation);
   void ReadRegisterIfDue();
   void Fail(NodeId witness, const Claim& claim, std::string_view difference);
@@ -128,6 +134,7 @@ class HistoryGuard {
   std::vector<TimePoint> check_times_;             // For each node.
   std::map<NodeId, PendingClaim> pending_claims_;  // The earliest of each node.
   std::map<NodeId, TimePoint> warning_times_;      // Of controllers with kUnknown.
+  std::map<NodeId, bool> is_excluded_by_peer_;     // IsLogExcluded, for its last heartbeat.
   bool is_reading_ = false;
   TimePoint last_read_time_ = kDistantPast;
 };

@@ -60,6 +60,8 @@ HistoryRelation LineageChecker::CompareRecords(const wire::Record& own_record,
       return found != diverged_versions_.end() && found->second <= version;
     };
     return IsAcceptedAsLost(own_record.accepted_loss(), record.epoch(), record.version()) ||
+                   IsAcceptedAsLost(record.accepted_loss(), own_record.epoch(),
+                                    own_record.version()) ||
                    std::ranges::any_of(record.lineage(), has_diverged)
                ? HistoryRelation::kDiverged
                : HistoryRelation::kUnknown;

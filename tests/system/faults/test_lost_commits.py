@@ -400,7 +400,11 @@ def test_controller_returns_with_lost_commits_after_the_cluster_went_on(
     cluster.start_nodes(*names, "controller-1", "controller-2")
     cluster.get_gateway().train_batch(make_batch(7, ROWS_PER_BATCH))
     cluster.start_nodes("controller-0")
+    check_acceptance_keeps_the_present_history(cluster)
 
+
+def check_acceptance_keeps_the_present_history(cluster):
+    """controller-0 has the lost history, and the present one has the batches 0 and 7."""
     accept_loss(cluster)
     cluster.wait_for_log_line("start it with an empty one", "controller-0")
     cluster.kill_nodes("controller-0")
@@ -410,6 +414,33 @@ def test_controller_returns_with_lost_commits_after_the_cluster_went_on(
     assert get_cluster_id(cluster) != cluster.read_config()["cluster_id"]
     with open_client(cluster) as client:
         assert client.get_applied_sequences("ledger") == [range(1), range(7, 8)]
+
+
+@pytest.mark.parametrize("is_cold_start", [False, True])
+def test_acceptance_in_a_lost_history_does_not_halt_the_present_majority(
+    create_scenario, is_cold_start
+):
+    cluster, copies = lose_and_accept_commits(create_scenario)
+    cluster.stop()
+    lost_copy = cluster.get_data_directory("controller-0").rename(
+        copies["controller-0"].with_name("lost-history")
+    )
+    cluster.get_data_directory("controller-0").mkdir()
+    for name in cluster.nodes.keys() - copies.keys():
+        cluster.wipe_disk(name)
+    restore_controllers(cluster, copies)
+    cluster.controller_options.clear()
+    cluster.start_nodes(*cluster.nodes)
+    cluster.get_gateway().train_batch(make_batch(7, ROWS_PER_BATCH))
+    cluster.wait_until_healthy()
+
+    names = list(copies) if is_cold_start else ["controller-0"]
+    cluster.kill_nodes(*names)
+    cluster.restore_disk("controller-0", lost_copy)
+    cluster.start_nodes(*names)
+    for name in ("controller-1", "controller-2"):
+        cluster.wait_for_log_line("it follows the acceptance of cluster id", name)
+    check_acceptance_keeps_the_present_history(cluster)
 
 
 def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_path):
