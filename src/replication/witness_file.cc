@@ -15,14 +15,18 @@ StatusOr<wire::RecordId> WitnessFile::ReadRecordId(runtime::Directory& directory
     return status;
   }
   wire::RecordId newest_id;
-  const uint64_t file_size = directory.GetFileSize(kFileName).value_or(0);
+  StatusOr<uint64_t> size_result = directory.GetFileSize(kFileName);
+  if (absl::IsNotFound(size_result.status())) return newest_id;
+  ASSIGN_OR_RETURN(const uint64_t file_size, std::move(size_result));
   for (uint64_t offset = storage::kFirstBlockOffset; offset < file_size;) {
     const StatusOr<storage::Block> block = storage::ReadBlock(directory, kFileName, offset);
     if (wire::RecordId id; block.ok() && id.ParseFromString(block->payload)) newest_id = id;
-    offset =
-        block.ok()
-            ? block->next_offset
-            : storage::FindNextBlock(directory, kFileName, offset, file_size).value_or(file_size);
+    if (!block.ok() && !storage::IsDamagedBlockError(block.status())) return block.status();
+    bool has_read_error = false;
+    ASSIGN_OR_RETURN(offset, block.ok() ? block->next_offset
+                                        : storage::FindNextBlock(directory, kFileName, offset,
+                                                                 file_size, &has_read_error));
+    if (has_read_error) return absl::DataLossError("cannot read witness: Input/output error");
   }
   return newest_id;
 }

@@ -14,7 +14,7 @@ namespace neurocut::replication {
 // Nothing waits for the file: a disk that fails or hangs costs only this evidence.
 class WitnessFile {
  public:
-  // Blocks. A missing or damaged file gives an empty id; only an unknown format is an error.
+  // Blocks. A missing or damaged file gives an empty id; an unreadable one gives an error.
   static StatusOr<wire::RecordId> ReadRecordId(runtime::Directory& directory);
 
   // The reference arguments must outlive this object. A power failure loses the ids of up to

@@ -25,13 +25,16 @@ Status ReplaceFileIfChanged(const fs::path& path, const std::string& content) {
 
 }  // namespace
 
-transport::ReplacementCounts LoadReplacementCounts(const fs::path& data_directory,
-                                                   const cluster::ClusterConfig& config) {
+StatusOr<transport::ReplacementCounts> LoadReplacementCounts(const fs::path& data_directory,
+                                                             const cluster::ClusterConfig& config) {
   transport::ReplacementCounts counts = cluster::ListReplacementCounts(config);
   const std::string path = data_directory / kReplacementsFileName;
   // A process that exits during a slow fsync leaves its counts in the temporary file.
   for (const std::string& file : {path, path + kPartialFileSuffix}) {
-    const StatusOr<std::string> bytes = consensus::StripChecksum(ReadWholeFile(file).value_or(""));
+    const StatusOr<std::string> content = ReadWholeFile(file);
+    if (absl::IsNotFound(content.status())) continue;
+    RETURN_IF_ERROR(content.status());
+    const StatusOr<std::string> bytes = consensus::StripChecksum(*content);
     if (!bytes.ok() || bytes->size() != ViewBytes(counts).size()) continue;
     transport::ReplacementCounts stored_counts(counts.size());
     std::memcpy(stored_counts.data(), bytes->data(), bytes->size());

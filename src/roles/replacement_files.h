@@ -11,9 +11,9 @@
 namespace neurocut::roles {
 
 // Returns the higher of each node's counts in `config` and in the data directory. A damaged file
-// counts as absent, because every peer repeats what it held.
-transport::ReplacementCounts LoadReplacementCounts(const std::filesystem::path& data_directory,
-                                                   const cluster::ClusterConfig& config);
+// counts as absent, because every peer repeats what it held. An unreadable one gives an error.
+StatusOr<transport::ReplacementCounts> LoadReplacementCounts(
+    const std::filesystem::path& data_directory, const cluster::ClusterConfig& config);
 
 // Atomic and durable. Like WriteRevocationList, it needs no disk space if nothing has changed.
 Status StoreReplacementCounts(const std::filesystem::path& data_directory,

@@ -332,7 +332,8 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
   std::optional<transport::TlsFiles> tls;
   if (config.is_secure())
     tls = cluster::GetTlsFiles(config_directory / config.credentials_path, node.name);
-  transport::ReplacementCounts counts = LoadReplacementCounts(options.data_directory, config);
+  ASSIGN_OR_RETURN(transport::ReplacementCounts counts,
+                   LoadReplacementCounts(options.data_directory, config));
   RETURN_IF_ERROR(RecordIfReplaced(CheckNotReplaced(node, counts[self.value()], tls),
                                    options.data_directory, counts));
   std::unique_ptr<transport::EventLoop> loop;

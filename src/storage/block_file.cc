@@ -115,8 +115,12 @@ StatusOr<Block> ReadBlock(runtime::Directory& directory, const std::string& name
   return MakeError(StatusCode::kDataLoss, "{} {} at offset {}", name, kDamagedBlockText, offset);
 }
 
+bool IsDamagedBlockError(const Status& status) {
+  return absl::IsDataLoss(status) && GetMessage(status).contains(kDamagedBlockText);
+}
+
 bool IsBlockReadError(const Status& status) {
-  return absl::IsDataLoss(status) && !GetMessage(status).contains(kDamagedBlockText);
+  return absl::IsDataLoss(status) && !IsDamagedBlockError(status);
 }
 
 StatusOr<uint64_t> FindNextBlock(runtime::Directory& directory, const std::string& name,

@@ -73,6 +73,8 @@ Status CheckFileHeader(runtime::Directory& directory, const std::string& name,
 StatusOr<Block> ReadBlock(runtime::Directory& directory, const std::string& name, uint64_t offset);
 // Whether ReadBlock's kDataLoss came from the disk and not from the content. It may be transient.
 bool IsBlockReadError(const Status& status);
+// Whether ReadBlock has read the bytes, and found no intact block in them.
+bool IsDamagedBlockError(const Status& status);
 
 // Returns the offset of the first intact block header after `offset`, or `file_size`. Sets
 // `*has_read_error` if it passed an unreadable sector, which may hide an earlier header.

@@ -14,7 +14,11 @@ constexpr const char* kAppliedBatchTableName = "ledger";
 constexpr const char* kTemporaryAppliedBatchTableName = "ledger.tmp";
 constexpr std::string_view kCopyPrefix = "copy-";
 constexpr uint64_t kMaxFileSize = 64 << 20;
-constexpr uint64_t kFilesPerRetentionLimit = 16;
+
+bool IsFileFull(const BlockWriter& writer, uint64_t retention_limit) {
+  return writer.size() >= kMaxFileSize ||
+         (retention_limit > 0 && writer.size() >= retention_limit / kFilesPerRetentionLimit);
+}
 
 std::string GetLogName(uint64_t file_number) {
   return fmt::format("{}{:012}", kLogPrefix, file_number);
@@ -152,10 +156,10 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
     wire::Record record;
     wire::Segment segment;
     if (block->type == BlockType::kRecord && record.ParseFromString(block->payload)) {
-      file.AddVersion(record.version());
+      file.AddBlock(block->type, record.version());
       contents.records.push_back(std::move(record));
     } else if (block->type == BlockType::kSegment && segment.ParseFromString(block->payload)) {
-      file.AddVersion(segment.last_version());
+      file.AddBlock(block->type, segment.last_version());
       contents.segments.emplace_back(CopyWithoutRows(segment), LogLocation{file_number, offset});
     } else {
       contents.damage_reports.push_back(
@@ -168,8 +172,7 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
 
 StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> blocks,
                                                     uint64_t retention_limit) {
-  if (!writer_ || writer_->size() >= kMaxFileSize ||
-      (retention_limit > 0 && writer_->size() >= retention_limit / kFilesPerRetentionLimit)) {
+  if (!writer_ || IsFileFull(*writer_, retention_limit)) {
     ASSIGN_OR_RETURN(
         writer_, BlockWriter::Create(directory_, GetLogName(++file_number_), kLogFormatVersion));
     RETURN_IF_ERROR(directory_.Sync());
@@ -180,12 +183,8 @@ StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> bl
   for (const LogBlock& block : blocks) {
     ASSIGN_OR_RETURN(const uint64_t offset, writer_->Append(block.type, block.payload));
     locations.push_back({file_number_, offset});
-    file.AddVersion(block.version.value());
-    if (block.type == BlockType::kRecord) {
-      head_version_ = std::max(head_version_, {block.version.value()});
-    }
+    file.AddBlock(block.type, block.version.value());
   }
-  file.head_version = head_version_;
   RETURN_IF_ERROR(writer_->Sync());
   file.size = writer_->size();
   return locations;
@@ -224,7 +223,19 @@ Status LogFiles::StoreAppliedBatchTable(std::string_view snapshot,
   return OkStatus();
 }
 
+// A file may have only segments, or only old records from a peer.
+void LogFiles::PropagateHeadVersions() {
+  const auto first_file = std::ranges::find_if(
+      files_, [](const auto& entry) { return entry.second.head_version.has_value(); });
+  if (first_file == files_.end()) return;
+  std::optional<uint64_t> head_version = first_file->second.head_version;
+  for (auto& [file_number, file] : files_) {
+    file.head_version = head_version = std::max(head_version, file.head_version);
+  }
+}
+
 Status LogFiles::RemoveBefore(Version version) {
+  PropagateHeadVersions();
   // Ending the open file here lets a later call remove it, however slowly the log grows.
   writer_.reset();
   for (auto file = files_.begin(); file != files_.end();) {
@@ -240,17 +251,23 @@ Status LogFiles::RemoveBefore(Version version) {
 }
 
 Status LogFiles::StageCopies(std::span<const LogBlock> blocks) {
-  if (blocks.empty()) return OkStatus();
-  LogFileSummary& file = copies_.emplace_back(fmt::format("{}{}.tmp", kCopyPrefix, copy_count_++));
-  ASSIGN_OR_RETURN(BlockWriter writer,
-                   BlockWriter::Create(directory_, file.name, kLogFormatVersion));
-  for (const LogBlock& block : blocks) {
-    RETURN_IF_ERROR(writer.Append(block.type, block.payload).status());
-    file.AddVersion(block.version.value());
+  for (auto block = blocks.begin(); block != blocks.end();) {
+    LogFileSummary& file =
+        copies_.emplace_back(fmt::format("{}{}.tmp", kCopyPrefix, copy_count_++));
+    ASSIGN_OR_RETURN(BlockWriter writer,
+                     BlockWriter::Create(directory_, file.name, kLogFormatVersion));
+    // A record's segments follow it, and stay in its file.
+    do {
+      RETURN_IF_ERROR(writer.Append(block->type, block->payload).status());
+      file.AddBlock(block->type, block->version.value());
+      ++block;
+    } while (block != blocks.end() &&
+             (block->type != BlockType::kRecord || !IsFileFull(writer, GetRetentionLimit())));
+    file.size = writer.size();
+    RETURN_IF_ERROR(writer.Sync());
+    RETURN_IF_ERROR(retained_.RemoveExcessFiles(copies_));
   }
-  file.size = writer.size();
-  RETURN_IF_ERROR(writer.Sync());
-  return retained_.RemoveExcessFiles(copies_);
+  return OkStatus();
 }
 
 Status LogFiles::RetainCopies() {
@@ -271,6 +288,8 @@ Status LogFiles::DiscardCopies() {
 }
 
 StatusOr<LogFileSummaries> LogFiles::PrepareRead(const wire::LogRead& read) {
+  // The reply has the limit, which `neurocut archive` commits after an upgrade.
+  RETURN_IF_ERROR(retained_.RereadLimitIfUnknown());
   LogFileSummaries needed_files;
   for (const LogFileSummaries* files : {&retained_.files(), &std::as_const(files_)}) {
     for (auto file = files->lower_bound(read.cursor().file_number()); file != files->end();

@@ -80,7 +80,7 @@ class LogFiles {
   // Stores the limit on the retained files, and removes the oldest ones beyond it.
   Status SetRetentionLimit(uint64_t byte_count) { return retained_.SetLimit(byte_count); }
   uint64_t GetRetentionLimit() const { return retained_.max_byte_count(); }  // Thread-safe.
-  // Writes blocks of a peer's retained log to a temporary file. After an error, the log's other
+  // Writes blocks of a peer's retained log to temporary files. After an error, the log's other
   // writing methods may still be called.
   Status StageCopies(std::span<const LogBlock> blocks);
   // Turns those files into retained ones with consecutive numbers, which keeps their order.
@@ -110,6 +110,7 @@ class LogFiles {
   bool HasBecomeReadable(const std::string& name, UnreadableRange range) const;
   StatusOr<Block> ReadBlockAndRecordError(const std::string& name);
   Status ScanFile(uint64_t file_number, LogContents& contents);
+  void PropagateHeadVersions();
   Status ReadAppliedBatchTable(std::span<const std::string> file_names, LogContents& contents);
   StatusOr<std::string> ReadAppliedBatchTablePage(std::span<const std::string> file_names,
                                                   uint64_t hash);
@@ -122,7 +123,6 @@ class LogFiles {
   std::set<std::string> intact_page_names_;
   std::multimap<std::string, UnreadableRange> unreadable_ranges_;  // By file name.
   uint64_t file_number_ = 0;
-  std::optional<uint64_t> head_version_;  // Of the newest record that Append has written.
   std::optional<BlockWriter> writer_;
   std::vector<LogFileSummary> copies_;
   uint64_t copy_count_ = 0;  // Numbers the temporary files.

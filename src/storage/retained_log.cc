@@ -7,7 +7,6 @@
 #include <array>
 
 #include "base/bytes.h"
-#include "storage/block_file.h"
 
 namespace neurocut::storage {
 namespace {
@@ -16,6 +15,8 @@ constexpr const char* kLimitFileName = "retention";
 // A smaller file still takes one block of the disk.
 constexpr uint64_t kMinChargedBytes = 4 << 10;
 constexpr uint64_t kTargetReadBytes = 1 << 20;
+// With less free space the limit is strict, because lowering it is the remedy for a full disk.
+constexpr uint64_t kMinFreeBytesToExceedLimit = 100 * kBytesPerMegabyte;
 
 uint64_t GetChargedBytes(const LogFileSummary& file) {
   return std::max(file.size, kMinChargedBytes);
@@ -41,7 +42,8 @@ void AddBlockIfNeeded(Block block, const wire::LogRead& read, wire::LogReadReply
 
 }  // namespace
 
-void LogFileSummary::AddVersion(uint64_t version) {
+void LogFileSummary::AddBlock(BlockType type, uint64_t version) {
+  if (type == BlockType::kRecord) head_version = std::max(head_version.value_or(0), version);
   oldest_version = std::min(oldest_version, version);
   newest_version = std::max(newest_version, version);
 }
@@ -55,10 +57,11 @@ Status RetainedLog::Open(std::span<const std::string> file_names) {
     const std::vector<std::string> parts = absl::StrSplit(name, '-');
     uint64_t file_number = 0;
     LogFileSummary file{name};
-    if (parts.size() != 4 || !name.starts_with(kRetainedPrefix) ||
+    if (parts.size() < 4 || parts.size() > 5 || !name.starts_with(kRetainedPrefix) ||
         !absl::SimpleAtoi(parts[1], &file_number) ||
         !absl::SimpleAtoi(parts[2], &file.oldest_version) ||
-        !absl::SimpleAtoi(parts[3], &file.newest_version)) {
+        !absl::SimpleAtoi(parts[3], &file.newest_version) ||
+        (parts.size() == 5 && !absl::SimpleAtoi(parts[4], &file.head_version.emplace()))) {
       continue;
     }
     ASSIGN_OR_RETURN(file.size, directory_.GetFileSize(name));
@@ -66,8 +69,23 @@ Status RetainedLog::Open(std::span<const std::string> file_names) {
   }
   max_byte_count_ = byte_count_;
   if (std::ranges::find(file_names, kLimitFileName) == file_names.end()) return OkStatus();
-  RETURN_IF_ERROR(CheckFileHeader(directory_, kLimitFileName));
-  ASSIGN_OR_RETURN(const Block block, ReadBlock(directory_, kLimitFileName, kFirstBlockOffset));
+  return ReadLimit();
+}
+
+Status RetainedLog::RereadLimitIfUnknown() {
+  if (!is_limit_unknown_) return OkStatus();
+  const Status status = ReadLimit();
+  return is_limit_unknown_ ? status : OkStatus();
+}
+
+Status RetainedLog::ReadLimit() {
+  // The block has its own checksum, so only an unknown format makes the header matter.
+  if (Status status = CheckFileHeader(directory_, kLimitFileName); absl::IsUnimplemented(status)) {
+    return status;
+  }
+  StatusOr<Block> result = ReadBlock(directory_, kLimitFileName, kFirstBlockOffset);
+  is_limit_unknown_ = !result.ok() && !IsDamagedBlockError(result.status());
+  ASSIGN_OR_RETURN(const Block block, std::move(result));
   if (block.type != BlockType::kRetentionLimit || block.payload.size() != sizeof(uint64_t)) {
     return absl::DataLossError("the file \"retention\" does not hold a limit");
   }
@@ -76,7 +94,8 @@ Status RetainedLog::Open(std::span<const std::string> file_names) {
 }
 
 Status RetainedLog::SetLimit(uint64_t byte_count) {
-  if (max_byte_count_.exchange(byte_count) == byte_count) return OkStatus();
+  const bool was_unknown = std::exchange(is_limit_unknown_, false);
+  if (max_byte_count_.exchange(byte_count) == byte_count && !was_unknown) return OkStatus();
   // First, because a lower limit may be the remedy for a full disk.
   RETURN_IF_ERROR(RemoveExcessFiles());
   ASSIGN_OR_RETURN(BlockWriter writer, BlockWriter::Create(directory_, "retention.tmp"));
@@ -86,10 +105,10 @@ Status RetainedLog::SetLimit(uint64_t byte_count) {
 }
 
 Status RetainedLog::RetainFile(uint64_t file_number, LogFileSummary file) {
-  if (max_byte_count_ == 0) return directory_.RemoveFile(file.name);
-  const std::string log_name =
-      std::exchange(file.name, fmt::format("{}{:012}-{}-{}", kRetainedPrefix, file_number,
-                                           file.oldest_version, file.newest_version));
+  if (RereadLimitIfUnknown().ok() && max_byte_count_ == 0) return directory_.RemoveFile(file.name);
+  const std::string log_name = std::exchange(
+      file.name, fmt::format("{}{:012}-{}-{}-{}", kRetainedPrefix, file_number, file.oldest_version,
+                             file.newest_version, file.GetExpiryVersion()));
   RETURN_IF_ERROR(directory_.RenameFile(log_name, file.name));
   AddFile(file_number, std::move(file));
   return RemoveExcessFiles();
@@ -98,7 +117,7 @@ Status RetainedLog::RetainFile(uint64_t file_number, LogFileSummary file) {
 void RetainedLog::AddFile(uint64_t file_number, LogFileSummary file) {
   if (files_.contains(file_number)) return;
   byte_count_ += GetChargedBytes(file);
-  files_by_age_.emplace(file.head_version.value_or(file.newest_version), file_number);
+  files_by_age_.emplace(file.GetExpiryVersion(), file_number);
   files_[file_number] = std::move(file);
 }
 
@@ -108,19 +127,30 @@ Status RetainedLog::RemoveExcessFiles() {
 }
 
 Status RetainedLog::RemoveExcessFiles(std::vector<LogFileSummary>& staged_files) {
+  if (is_limit_unknown_) return OkStatus();
   uint64_t staged_byte_count = 0;
   for (const LogFileSummary& file : staged_files) staged_byte_count += GetChargedBytes(file);
+  // One large write, or a higher limit at the time, can put the newest steps in a large file.
+  const auto is_needed = [&](const LogFileSummary& file) {
+    const uint64_t remaining_bytes = byte_count_ + staged_byte_count - GetChargedBytes(file);
+    return remaining_bytes +
+                   std::max(max_byte_count_ / kFilesPerRetentionLimit, kMinChargedBytes) <=
+               max_byte_count_ &&
+           directory_.GetFreeBytes().value_or(0) >= kMinFreeBytesToExceedLimit;
+  };
   while (byte_count_ + staged_byte_count > max_byte_count_) {
     if (const auto staged =
-            std::ranges::min_element(staged_files, {}, &LogFileSummary::newest_version);
+            std::ranges::min_element(staged_files, {}, &LogFileSummary::GetExpiryVersion);
         staged != staged_files.end() &&
-        (files_.empty() || staged->newest_version < files_by_age_.begin()->first)) {
+        (files_.empty() || staged->GetExpiryVersion() < files_by_age_.begin()->first)) {
+      if (is_needed(*staged)) break;
       RETURN_IF_ERROR(directory_.RemoveFile(staged->name));
       staged_byte_count -= GetChargedBytes(*staged);
       staged_files.erase(staged);
       continue;
     }
     const auto file = files_.find(files_by_age_.begin()->second);
+    if (is_needed(file->second)) break;
     RETURN_IF_ERROR(directory_.RemoveFile(file->second.name));
     byte_count_ -= GetChargedBytes(file->second);
     files_.erase(file);

@@ -118,8 +118,12 @@ class PosixDirectory final : public runtime::Directory {
     std::error_code error;
     for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
          entry.increment(error)) {
-      std::error_code removed_concurrently;
-      if (entry->is_regular_file(removed_concurrently)) names.push_back(entry->path().filename());
+      std::error_code stat_error;
+      if (entry->is_regular_file(stat_error)) names.push_back(entry->path().filename());
+      // Another thread may have removed the file.
+      if (stat_error && stat_error != std::errc::no_such_file_or_directory) {
+        return MakeFileError("stat", entry->path(), stat_error.value());
+      }
     }
     if (error) return MakeFileError("list", path_, error.value());
     std::ranges::sort(names);

@@ -25,5 +25,14 @@ TEST(PosixDirectoryTest, WritesRenamesReadsAndRemoves) {
   EXPECT_TRUE(absl::IsInvalidArgument(directory->CreateFile("../data").status()));
 }
 
+TEST(PosixDirectoryTest, FileWithAStatErrorDoesNotCountAsAbsent) {
+  const ScratchDirectory scratch;
+  const auto directory = OpenPosixDirectory(scratch.path()).value();
+  std::filesystem::create_symlink("absent", scratch.path() / "dangling");
+  EXPECT_TRUE(directory->ListFiles().value().empty());
+  std::filesystem::create_symlink("loop", scratch.path() / "loop");
+  EXPECT_FALSE(directory->ListFiles().ok());
+}
+
 }  // namespace
 }  // namespace neurocut::transport

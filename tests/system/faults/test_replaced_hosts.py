@@ -168,6 +168,17 @@ def test_replaced_node_with_a_hung_job_stores_its_replacement(three_hosts):
         assert (directory / "replacements").exists()
 
 
+def test_unreadable_replacements_file_does_not_count_as_absent(three_hosts):
+    cluster = three_hosts
+    cluster.kill_nodes("gateway-2")
+    path = cluster.get_data_directory("gateway-2") / "replacements"
+    path.mkdir()  # Reading it gives EISDIR.
+    cluster.launch_node("gateway-2")
+    assert cluster.processes["gateway-2"].wait(30) == 1
+    del cluster.processes["gateway-2"]
+    assert "replacements: Is a directory" in cluster.get_log_file("gateway-2").read_text()
+
+
 def test_replacement_outlasts_an_exit_during_its_fsync(three_hosts):
     cluster = three_hosts
     host = cluster.nodes["gateway-2"]["host"]
