@@ -51,10 +51,27 @@ StatusOr<ClusterPosition> FetchPosition(BlockingClient& client) {
   return absl::UnavailableError("the cluster has no coordinator or no version");
 }
 
-StatusOr<archive::Manifest> FetchManifest(BlockingClient& client, const ClusterIdentity& cluster) {
+// A gateway names its cluster only once it has read a version, which this request awaits.
+Status WaitForClusterId(BlockingClient& client, const ClusterIdentity& cluster,
+                        const ArchiverOptions& options) {
+  const TimePoint deadline = BootClock::now() + kProgressTimeout;
+  for (Status last_error; cluster.GetId().empty();) {
+    Status status = client.Get("/v1/admin/state").status();
+    if (!IsRetryable(status) || BootClock::now() >= deadline || options.is_stop_requested()) {
+      return status;
+    }
+    if (std::exchange(last_error, status) != status) {
+      options.on_note(fmt::format("Retrying: {}", GetMessage(status)));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return OkStatus();
+}
+
+StatusOr<archive::Manifest> FetchManifest(BlockingClient& client, const ClusterIdentity& cluster,
+                                          const ArchiverOptions& options) {
   ASSIGN_OR_RETURN(const ModelDescription model, FetchModelDescription(client));
-  // A gateway names its cluster only once it has read a version, which this request awaits.
-  if (cluster.GetId().empty()) RETURN_IF_ERROR(client.Get("/v1/admin/state").status());
+  RETURN_IF_ERROR(WaitForClusterId(client, cluster, options));
   archive::Manifest manifest;
   manifest.set_cluster_id(cluster.GetId());
   manifest.set_fingerprint(model.fingerprint);
@@ -325,7 +342,7 @@ StatusOr<ArchiverResult> UpdateArchive(const std::vector<Endpoint>& endpoints,
                                        const ArchiverOptions& options) {
   BlockingClient client(endpoints);
   ASSIGN_OR_RETURN(const archive::Manifest manifest,
-                   FetchManifest(client, *endpoints.front().cluster));
+                   FetchManifest(client, *endpoints.front().cluster, options));
   RETURN_IF_ERROR(Archive::EnsureCreated(options.path, manifest));
   ASSIGN_OR_RETURN(const roles::DirectoryLock lock, roles::DirectoryLock::Acquire(options.path));
   ASSIGN_OR_RETURN(Archive archive, Archive::Open(options.path));

@@ -1,4 +1,4 @@
-"""`neurocut archive` and transient I/O errors of every controller's log."""
+"""`neurocut archive` while every controller is down, or its log gives transient I/O errors."""
 
 import contextlib
 import subprocess
@@ -25,6 +25,24 @@ def start_archived_cluster(create_scenario, archive_directory):
     cluster.start()  # A restart begins a new log file.
     cluster.get_gateway().train_batch(make_batch(1))
     return cluster, paths
+
+
+def test_run_waits_for_a_cold_start(create_scenario, tmp_path):
+    cluster = create_scenario(model_text=PAYMENT_MODEL, partitions=1, replicas=1).cluster
+    cluster.start()
+    cluster.run_client("archive", tmp_path / "archive")
+    cluster.stop()
+    controller_names = cluster.list_names("controller")
+    cluster.start_nodes(*(cluster.nodes.keys() - controller_names))
+    options = {"url": cluster.list_urls()[0], **cluster.get_client_options("admin")}
+    command = build_command("archive", tmp_path / "archive", **options)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert "Retrying" in process.stderr.readline()
+            cluster.start_nodes(*controller_names)
+            assert process.wait(TIMEOUT_SECONDS) == 0, process.stderr.read()
+        finally:
+            process.kill()
 
 
 def test_limit_is_lowered_only_after_unreadable_steps_are_copied(create_scenario, tmp_path):
