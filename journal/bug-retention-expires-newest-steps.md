@@ -10,4 +10,5 @@ Found by a model testing [an earlier fix](bug-large-log-file-exceeds-retention.m
 
 **Cost.** The retained log can exceed its limit by one file: up to 64 MiB plus one write after a lowered limit. A copy takes one sync for each sixteenth of a limit below 16 MB.
 
-With under 100 MB free, the limit is strict, and a large file can still take new steps with it. A lower limit is the remedy for a full disk, so it must free the space.
+With under 100 MB free, the limit is strict, and a large file can still take new steps with it. A lower limit is the remedy for a full disk, so it must free the space, and splitting the file would need space first.
+`KnownIssueNearlyFullDiskDeletesALargeFileWithNewSteps` shows that.

@@ -180,6 +180,14 @@ TEST_F(RetainedLogTest, FileAboveALoweredLimitStaysUntilNewerFilesFillTheLimit) 
   EXPECT_THAT(ReadVersions(files_, kLimitFileCount), SizeIs(50));
 }
 
+TEST_F(RetainedLogTest, KnownIssueNearlyFullDiskDeletesALargeFileWithNewSteps) {
+  disk_.set_capacity(100 * kBytesPerMegabyte);
+  WriteLog(1000 * kLimitFileCount, 0);
+  AppendSteps(files_, 1, 100);
+  ASSERT_EQ(files_.RemoveBefore(Version(1000)), OkStatus());
+  EXPECT_THAT(ReadVersions(files_, kLimitFileCount), IsEmpty());
+}
+
 TEST_F(RetainedLogTest, LargeCopyExpiresInParts) {
   WriteLog(kLimitFileCount, 0);
   ASSERT_EQ(files_.StageCopies(MakeSteps(1, 48)), OkStatus());
