@@ -16,7 +16,13 @@ A key for every row would have cut the rows that the cluster remembers by a fift
 **Open.** The second test has two expected failures: an overlap that is too short for the sample, and ids without timestamps.
 The releases stored no such keys, which is the expected failure of `test_a_stored_file_is_learned_once_after_an_edit_of_the_export`.
 
-**Failed attempts.** Each passed its expected failure, and refused files whose rows were all new.
+`test_serial_ids_with_a_recomputed_field_are_learned_once` has one for an email column that stops being an id column; a key of one column could be only a copy of the time.
+`test_only_new_sales_are_applied_after_an_edit_of_the_fields` has one for rows without ids that a newer file has too.
+
+**Two faults of the first version,** found by a model testing it. Its keys covered single rows, so it refused new files without ids after a field was added (that last test), and files whose
+only id column was a second time (`test_a_copy_of_periodic_times_is_no_id`). Keys now cover 8 rows and skip periodic times, so reordered rows are no longer found.
+
+**Failed attempts,** with the first version. Each passed its expected failure, and refused files whose rows were all new.
 
 | Attempt | Refused |
 |---|---|

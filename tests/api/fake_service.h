@@ -107,6 +107,11 @@ class FakeService final : public runtime::GatewayService {
     row_keys_.clear();
   }
 
+  uint64_t GetQueriedKeyCount() {
+    const std::lock_guard lock(mutex_);
+    return queried_key_count_;
+  }
+
   Version GetVersion() {
     const std::lock_guard lock(mutex_);
     return version_;
@@ -218,6 +223,7 @@ class FakeService final : public runtime::GatewayService {
                    runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
     const std::lock_guard lock(mutex_);
     runtime::ProducerReply reply{version_};
+    queried_key_count_ += query.keys.size();
     for (const uint64_t key : query.keys) {
       auto [entry, end] = row_keys_.equal_range(key);
       while (entry != end && (applied_batches_[entry->second.first].is_undone ||
@@ -267,6 +273,7 @@ class FakeService final : public runtime::GatewayService {
   std::deque<StatusCode> outcomes_;
   runtime::StatusReply status_;
   Version version_{1};
+  uint64_t queried_key_count_ = 0;
   std::map<std::string, std::map<uint64_t, IdempotencyRecord>> idempotency_records_;
   std::map<std::string, std::string> metadata_;  // By producer id.
   std::vector<AppliedBatch> applied_batches_;

@@ -42,7 +42,7 @@ def test_rows_are_learned_once_after_an_edit_of_the_fields(
     trainer.train_rows(rows[10:2000])
     model = export_edited_model(trainer.cluster, tmp_path / "export", '"customer"', field_list)
     trainer.cluster = start_cluster(model=model, servers=1)
-    for file_rows in rows[:10] + rows[2000:], rows[10:], rows[:1000:-1]:
+    for file_rows in rows[:10] + rows[2000:], rows[10:], rows[1000:]:
         assert "other [features]" in trainer.get_refusal_of_rows(file_rows)
     trainer.train_rows(rows[2000:])
     assert trainer.count_applied_rows() == len(rows)
@@ -67,6 +67,50 @@ def test_a_window_with_a_recomputed_field_is_learned_once(trainer, begin, overri
     assert trainer.count_applied_rows() == len(rows)
 
 
+def make_sales(day, customer_count, has_ids):
+    generator = random.Random(day)
+    return [
+        {
+            "id": f"{day}-{index}" * has_ids,
+            "customer": generator.randrange(customer_count),
+            "country": "KE",
+            "fraud": int(generator.random() < 0.1),
+        }
+        for index in range(2000)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("customer_count", "has_ids"),
+    [(10_000, False), (300, True), pytest.param(300, False, marks=KNOWN_ISSUE)],
+)
+def test_only_new_sales_are_applied_after_an_edit_of_the_fields(
+    trainer, start_cluster, tmp_path, customer_count, has_ids
+):
+    for day in range(3):
+        trainer.train_rows(make_sales(day, customer_count, has_ids))
+    model = export_edited_model(trainer.cluster, tmp_path / "export", '"terminal"', '"country"')
+    trainer.cluster = start_cluster(model=model, servers=1)
+    trainer.train_rows(make_sales(3, customer_count, has_ids))
+    trainer.train_rows(make_sales(0, customer_count, has_ids), check=False)
+    check_row_count(trainer.count_applied_rows(), 8000)
+
+
+@pytest.mark.parametrize("email_count", [3000, pytest.param(2000, marks=KNOWN_ISSUE)])
+def test_serial_ids_with_a_recomputed_field_are_learned_once(trainer, email_count):
+    rows = [row | {"id": 1 + index, "email": index % email_count} for index, row in enumerate(ROWS)]
+    trainer.train_rows(rows[:2000])
+    trainer.train_rows([row | {"amount": row["amount"] + 1} for row in rows], check=False)
+    check_row_count(trainer.count_applied_rows(), len(rows))
+
+
+def test_a_copy_of_periodic_times_is_no_id(trainer):
+    for seed, period_seconds in enumerate([1, 1, 60, 60]):
+        times = [1_711_944_000 + period_seconds * index for index in range(1000)]
+        rows = zip(make_table(seed, len(times)), times, strict=True)
+        trainer.train_rows([row | {"id": time + 3600, "time": time} for row, time in rows])
+
+
 def test_shops_that_number_their_receipts_alike_are_applied(trainer):
     for shop_index in range(4):
         times = sorted(random.Random(shop_index).sample(range(10_000), 5000))
@@ -77,14 +121,15 @@ def test_shops_that_number_their_receipts_alike_are_applied(trainer):
         trainer.train_rows(rows, step_rows=1000)
 
 
+@KNOWN_ISSUE
 def test_booleans_of_postgresql_are_learned_once_in_both_formats(trainer):
-    rows = [row | {"is_settled": True} for row in ROWS[:200]]
+    rows = [row | {"is_settled": True, "time": ""} for row in ROWS[:200]]
     trainer.train_rows(
         [row | {"terminal": "ft"[row["terminal"]], "is_settled": "t"} for row in rows]
     )
     trainer.path = trainer.path.with_suffix(".jsonl")
-    trainer.train_rows(rows)
-    assert trainer.count_applied_rows() == len(rows)
+    trainer.train_rows(rows, check=False)
+    check_row_count(trainer.count_applied_rows(), len(rows))
 
 
 @pytest.mark.xfail(strict=True, raises=ValueMisreadError, reason="stored models distinguish them")

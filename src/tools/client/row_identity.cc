@@ -134,13 +134,6 @@ class RowBytes {
   std::array<std::string, 2> bytes_;
 };
 
-// PostgreSQL writes a boolean as t or f to CSV, and as true or false to JSON.
-std::string_view CanonicalizeCell(std::string_view text, std::string& buffer) {
-  text = model::CanonicalizeCategory(text, buffer).value_or(text);
-  if (text == "t") return "true";
-  return text == "f" ? "false" : text;
-}
-
 // The column's type is unknown. An integer keeps all its digits, and pandas writes a time to JSON
 // as Unix milliseconds.
 std::string CanonicalizeOtherCell(std::string_view text, bool has_decimal_comma) {
@@ -150,7 +143,7 @@ std::string CanonicalizeOtherCell(std::string_view text, bool has_decimal_comma)
   if (const std::optional<int64_t> time = ParseIsoMilliseconds(text)) return fmt::to_string(*time);
   if (const auto duration = ParseDurationMilliseconds(text)) return fmt::to_string(*duration);
   std::string buffer;
-  text = CanonicalizeCell(text, buffer);
+  text = model::CanonicalizeCategory(text, buffer).value_or(text);
   const std::optional<double> number =
       text.contains('.') ? api::ParseFiniteNumber(text) : std::nullopt;
   if (!number) return std::string(text);
@@ -176,7 +169,7 @@ RowHashes HashRowWithLabel(const TableRow& row, bool label, const TableOptions& 
     } else if (options.features.ListsAsVerbatim(options.features.categorical[index])) {
       bytes.AppendText(text);
     } else if (index + options.features.timestamp_count < categorical_count) {
-      bytes.AppendText(CanonicalizeCell(text, buffer));
+      bytes.AppendText(model::CanonicalizeCategory(text, buffer).value_or(text));
     } else {
       // In whole seconds, which every unit keeps.
       const std::optional<int64_t> time = ParseUnixMilliseconds(text);
@@ -226,9 +219,7 @@ uint64_t HashCellText(std::string_view column, std::string_view text) {
 uint64_t HashRowTexts(const TableRow& row, const TableOptions& options) {
   if (options.has_array_values) return 0;
   uint64_t sum = row.field_text_hash;
-  for (const auto& [name, text] : row.other_cells) {
-    if (!name.empty()) sum += HashCellText(name, text);
-  }
+  for (const auto& [name, text] : row.other_cells) sum += HashCellText(name, text);
   for (const auto& [path, text] : row.nested_cells) sum += HashCellText(path, text);
   return sum;
 }

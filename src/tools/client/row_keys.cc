@@ -422,10 +422,18 @@ StatusOr<RowMatches> FileRowKeys::MatchRows(BlockingClient& client, std::vector<
   for (const uint64_t tag : search.own_tags)
     own_parts.producer_id_hashes.insert(tag >> kRowCountBits);
   const std::span<const RowSpool::RowKeys> keys = spool_.row_keys();
+  const auto select_field_matches = [&](std::span<const RowInterval> queried_rows,
+                                        uint64_t excluded_tag) {
+    return SelectStoredRows(client, queried_rows, OwnParts{.excluded_tag = excluded_tag},
+                            [&](uint64_t index) { return keys[index].fields; });
+  };
+  std::vector<RowInterval> searched_rows = rows;
+  if (search.sent_tag != 0) {
+    ASSIGN_OR_RETURN(const auto shared_rows, select_field_matches(rows, search.sent_tag));
+    searched_rows = ListIntervals(shared_rows);
+  }
   // A tag names only the oldest part with a key, so an own part's tag can hide another file's row.
-  ASSIGN_OR_RETURN(auto field_matches,
-                   SelectStoredRows(client, rows, OwnParts{.excluded_tag = search.excluded_tag},
-                                    [&](uint64_t index) { return keys[index].fields; }));
+  ASSIGN_OR_RETURN(auto field_matches, select_field_matches(searched_rows, search.excluded_tag));
   std::erase_if(field_matches, [&](const TaggedRow& row) { return row.tag == search.newest_tag; });
   if (field_matches.empty()) return RowMatches{.absent_rows = std::move(rows)};
   const std::vector<RowInterval> candidates = ListIntervals(field_matches);

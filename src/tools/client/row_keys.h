@@ -37,6 +37,7 @@ struct RowSearch {
   std::vector<uint64_t> own_tags;
   uint64_t excluded_tag = 0;  // The keys of this own part hide none.
   uint64_t newest_tag = 0;    // A row counts as absent if this own part sent its fields first.
+  uint64_t sent_tag = 0;      // A row counts as absent if only this own part has its fields.
 };
 
 uint64_t ComputePartTag(const std::string& producer_id, uint64_t row_count);

@@ -84,10 +84,11 @@ bool HasCompositeIds(std::span<const RowSpool::RowKeys> row_keys,
          DistinguishesRows(distinct_count, CountDistinctHashes(std::move(row_hashes)));
 }
 
-// Both are 0 for a row without a timestamp.
+// All are 0 for a row without a timestamp.
 struct TimestampHashes {
   uint64_t texts = 0;
   uint64_t milliseconds = 0;
+  int64_t millisecond_sum = 0;
 };
 
 TimestampHashes HashTimestamps(const TableRow& row, const model::FeatureSettings& features) {
@@ -101,6 +102,7 @@ TimestampHashes HashTimestamps(const TableRow& row, const model::FeatureSettings
         ParseUnixMilliseconds(text).value_or(0) +
         std::llround(1000 * std::fmod(api::ParseFiniteNumber(text).value_or(0), 1));
     hashes.milliseconds = ExtendHash(hashes.milliseconds, milliseconds);
+    hashes.millisecond_sum += milliseconds;
   }
   return hashes;
 }
@@ -132,11 +134,12 @@ StatusOr<RowSpool> RowSpool::Create(RequestRowReader& reader, uint64_t max_row_c
     const uint64_t field_hash =
         row.label ? HashFields(reader.table_row(), spool.options_) : row_hash;
     spool.id_column_finder_.AddRow(other_columns.cells());
-    const auto [time_hash, millisecond_hash] =
+    const auto [time_hash, millisecond_hash, millisecond_sum] =
         HashTimestamps(reader.table_row(), spool.options_.features);
     spool.row_keys_.push_back({field_hash, ComputeRowKey(field_hash, other_hashes.all),
                                ComputeRowKey(field_hash, other_hashes.top_level),
                                millisecond_hash});
+    spool.row_keys_.back().millisecond_sum = millisecond_sum;
     spool.row_keys_.back().texts = HashRowTexts(reader.table_row(), spool.options_);
     for (const size_t slot : reader.table_row().case_folded_slots)
       spool.case_folded_slots_.insert(slot);

@@ -41,6 +41,7 @@ class RowSpool {
     uint64_t timestamps = 0;         // In milliseconds, whereas the other keys have seconds.
     uint64_t id_columns = 0;         // The fields and the columns of IdColumnFinder.
     uint64_t texts = 0;              // HashRowTexts.
+    int64_t millisecond_sum = 0;     // Of the timestamps, as Unix times.
   };
 
   // Reads `reader` to its end, or its first `max_row_count` rows.

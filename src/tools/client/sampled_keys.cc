@@ -1,8 +1,8 @@
 #include "tools/client/sampled_keys.h"
 
-#include <absl/container/flat_hash_map.h>
-
+#include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -12,37 +12,74 @@ namespace neurocut::tools {
 namespace {
 
 constexpr uint64_t kRowsPerSample = 32;
-// A file is refused if kMinMatchCount of kMaxSampleSpan consecutive samples match. Two shops that
-// number their receipts alike have a few equal numbers in the same second.
+constexpr uint64_t kRowsPerKey = 8;
+// A file is refused if kMinMatchCount of kMaxSampleSpan consecutive samples match.
 constexpr size_t kMinMatchCount = 8;
 constexpr size_t kMaxSampleSpan = 32;
 
+RowInterval GetWindow(uint64_t last_row_index) {
+  return {last_row_index - std::min(last_row_index, kRowsPerKey - 1), last_row_index + 1};
+}
+
+// Returns 0 unless `get_hash` is distinct and not 0 for the rows of `window`.
+uint64_t HashWindow(RowInterval window, const auto& get_hash) {
+  std::array<uint64_t, kRowsPerKey> hashes{};
+  for (size_t offset = 0; offset < window.size(); ++offset) {
+    const uint64_t hash = get_hash(window.begin + offset);
+    if (std::ranges::count(hashes, hash) > 0) return 0;
+    hashes[offset] = hash;
+  }
+  return HashBytes(ViewBytes(hashes));
+}
+
 // A file's first rows are always sampled, so that a short growing file is found too.
 uint64_t ComputeTextKey(const RowSpool& spool, uint64_t row_index) {
-  const uint64_t key = spool.row_keys()[row_index].texts;
+  const uint64_t key = HashWindow(GetWindow(row_index),
+                                  [&](uint64_t index) { return spool.row_keys()[index].texts; });
   return row_index < kMinMatchCount || key % kRowsPerSample == 0 ? key : 0;
 }
 
-// Without timestamps, equal ids may be account numbers, or counters that restart.
+// Unrelated files can have the same times if those are periodic or rounded.
+bool MayBePeriodic(const RowSpool& spool, RowInterval window) {
+  constexpr int64_t kPeriodMilliseconds = 5000;
+  const std::span<const RowSpool::RowKeys> keys = spool.row_keys();
+  const auto get_interval = [&](uint64_t index) {
+    return std::abs(keys[index + 1].millisecond_sum - keys[index].millisecond_sum);
+  };
+  for (uint64_t index = window.begin; index + 1 < window.end; ++index) {
+    const int64_t interval = get_interval(index);
+    const bool is_short_period =
+        interval < kPeriodMilliseconds && interval == get_interval(window.begin);
+    if (!is_short_period && interval % kPeriodMilliseconds != 0) return false;
+  }
+  return true;
+}
+
+// An id column may have account numbers, a counter that restarts, or a copy of the time. So equal
+// ids count only with equal timestamps.
 uint64_t ComputeEventKey(const RowSpool& spool, uint64_t row_index) {
   const RankedColumns& ranked = spool.ranked_columns();
-  if (!spool.has_distinct_timestamps() || ranked.AreRowNumbers(ranked.id_column_count)) return 0;
-  const std::array hashes = {ranked.HashValues(row_index, ranked.id_column_count),
-                             spool.row_keys()[row_index].timestamps};
-  const uint64_t key = HashBytes(ViewBytes(hashes));
-  return hashes[0] != 0 && hashes[1] != 0 && key % kRowsPerSample == 0 ? key : 0;
+  const RowInterval window = GetWindow(row_index);
+  if (!spool.has_distinct_timestamps() || MayBePeriodic(spool, window)) return 0;
+  const uint64_t key = HashWindow(window, [&](uint64_t index) {
+    const uint64_t id_hash = ranked.HashValues(index, ranked.id_column_count);
+    const uint64_t time_hash = spool.row_keys()[index].timestamps;
+    return id_hash == 0 || time_hash == 0 ? 0 : id_hash + time_hash;
+  });
+  return key % kRowsPerSample == 0 ? key : 0;
 }
 
 struct KeyKind {
   uint64_t (*compute_key)(const RowSpool&, uint64_t);  // Returns 0 unless the row is sampled.
-  bool counts_per_part;  // Otherwise the chance matches with many parts would add up.
+  uint64_t RowSpool::RowKeys::*
+      unchanged_key;  // If the cluster has it, the rules of row_keys.h apply.
   std::string_view cause;
 };
 
 constexpr auto kKeyKinds = std::to_array<KeyKind>(
-    {{ComputeTextKey, false,
+    {{ComputeTextKey, &RowSpool::RowKeys::columns,
       "were trained while the model had other [features], or with another decimal mark"},
-     {ComputeEventKey, true,
+     {ComputeEventKey, &RowSpool::RowKeys::fields,
       "have the ids and timestamps of trained rows, but other values in a field"}});
 
 struct Sample {
@@ -66,7 +103,8 @@ StatusOr<std::vector<Sample>> FetchChangedSamples(BlockingClient& client, const 
   for (Sample& sample : samples) sample.tag = tags[sample.index];
   std::erase_if(samples, [](const Sample& sample) { return sample.tag == 0; });
   keys.clear();
-  for (const Sample& sample : samples) keys.push_back(spool.row_keys()[sample.row_index].fields);
+  for (const Sample& sample : samples)
+    keys.push_back(spool.row_keys()[sample.row_index].*kind.unchanged_key);
   ASSIGN_OR_RETURN(const std::vector<uint64_t> field_tags, FetchTags(client, keys));
   std::vector<Sample> changed_samples;
   for (size_t index = 0; index < samples.size(); ++index) {
@@ -88,14 +126,9 @@ std::vector<uint64_t> ListSampledKeys(const RowSpool& spool, uint64_t row_index)
 Status CheckSampledRows(BlockingClient& client, RowSpool& spool, RowInterval rows) {
   for (const KeyKind& kind : kKeyKinds) {
     ASSIGN_OR_RETURN(const auto samples, FetchChangedSamples(client, spool, rows, kind));
-    absl::flat_hash_map<uint64_t, std::vector<Sample>> samples_by_tag;
-    for (const Sample& sample : samples) {
-      std::vector<Sample>& matches = samples_by_tag[kind.counts_per_part ? sample.tag : 0];
-      matches.push_back(sample);
-      if (matches.size() < kMinMatchCount ||
-          sample.index - matches[matches.size() - kMinMatchCount].index >= kMaxSampleSpan) {
-        continue;
-      }
+    for (size_t end = kMinMatchCount; end <= samples.size(); ++end) {
+      const Sample& sample = samples[end - 1];
+      if (sample.index - samples[end - kMinMatchCount].index >= kMaxSampleSpan) continue;
       ASSIGN_OR_RETURN(const std::string line,
                        spool.FormatLines({{sample.row_index, sample.row_index + 1}}));
       return MakeError(StatusCode::kAlreadyExists,

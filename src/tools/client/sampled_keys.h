@@ -1,7 +1,8 @@
 // Finds rows that were trained with other fields (journal/bug-changed-fields-train-twice.md).
 //
 // Every key of row_keys.h depends on all fields. So a sample of the rows has up to two more: of the
-// texts of all columns but the label, and of the id columns and timestamps.
+// texts of all columns but the label, and of the id columns and timestamps. Each covers a window of
+// rows, because single rows can be equal by chance.
 #pragma once
 
 #include <cstdint>

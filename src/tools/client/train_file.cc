@@ -193,6 +193,8 @@ class Trainer {
         search.newest_tag = tag;
       } else if (!spool_.has_row_ids()) {
         search.excluded_tag = tag;
+      } else {
+        search.sent_tag = tag;
       }
       ASSIGN_OR_RETURN(const RowMatches matches, MatchAppliedRows(part, search));
       Status status = CheckAppliedRows(spool_, matches);

@@ -719,6 +719,16 @@ TEST_F(TrainIdentityTest, KnownIssueGrownFileOmitsTheOverlapAfterTwoKilledRuns) 
   EXPECT_EQ(TrainText(text).status(), OkStatus());
 }
 
+TEST_F(TrainIdentityTest, NewFileWithIdsQueriesUnderThreeKeysPerRow) {
+  constexpr uint64_t kRowCount = 1000;
+  std::string text = fmt::format("receipt,{}", kHeader);
+  for (uint64_t index = 0; index < kRowCount; ++index) {
+    text += fmt::format("r{},{}", index, FormatMoreRows(1, index));
+  }
+  ASSERT_TRUE(TrainText(text).ok());
+  EXPECT_LT(service.GetQueriedKeyCount(), 3 * kRowCount);
+}
+
 TEST_F(TrainIdentityTest, AppendedRowsDoNotLowerTheLimitsForAnEarlierPart) {
   ASSERT_TRUE(TrainText(FormatRows(1000)).ok());
   const std::string text = FormatRows(0) + FormatReversedRows(100, 0);
