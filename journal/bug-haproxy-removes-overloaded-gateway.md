@@ -1,10 +1,10 @@
 # The HAProxy example removed overloaded gateways
 
-Found by a model testing earlier leads on real processes.
+Found by a model testing earlier leads on real processes. **Open.**
 
 - **How it showed.** In 4 of 7 scoring overloads of 45 s, HAProxy removed a gateway 1 to 3 times, which moved its scores and batches to the other.
 - **Cause.** A readiness probe is a score, so it can get 429. HAProxy counts every status but 2xx and 3xx as a failure.
-- **Fix.** `http-check expect status 200,429`. A gateway that answers 503 is still removed.
-- **Test.** `test_haproxy_keeps_gateways_whose_probes_get_429`. Without the fix, HAProxy itself answers 503.
-- **Cost.** If only one gateway is overloaded or at its connection limit, it keeps getting requests, and their clients must resend after its 429.
-- **Rerun.** With the server sharing a core with six busy processes, one run each had 3 removals for 429 before and none after. About a quarter of the scores got 503 there, and so did probes, which still removed both gateways at times.
+- **Failed attempt.** `http-check expect status 200,429`. A model testing it cut a gateway off during an overload. That gateway kept answering 429 for as long as
+  HAProxy sent it requests, so 10 to 12 of 20 batches got 504, against none before. The original bug failed no client, so the line was removed again.
+  Answering 503 while the version is stale was considered, but by the code that misses a gateway that has lost only its servers.
+- **Test.** `test_haproxy_keeps_gateways_whose_probes_get_429` is expected to fail.
