@@ -104,6 +104,12 @@ def test_serial_ids_with_a_recomputed_field_are_learned_once(trainer, email_coun
     check_row_count(trainer.count_applied_rows(), len(rows))
 
 
+def test_a_remainder_with_a_recomputed_field_is_refused(trainer):
+    trainer.train_rows(ROWS[:1000])
+    rows = [row | {"amount": row["amount"] + 1} for row in ROWS]
+    assert "ids and timestamps" in trainer.get_refusal_of_rows(rows, producer_id="remainder:1")
+
+
 def test_a_copy_of_periodic_times_is_no_id(trainer):
     for seed, period_seconds in enumerate([1, 1, 60, 60]):
         times = [1_711_944_000 + period_seconds * index for index in range(1000)]

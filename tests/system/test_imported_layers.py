@@ -79,3 +79,13 @@ def test_rounded_ids_do_not_merge_neurons(tmp_path, input_count):
     edges += [(1 + index, 0, 0.5) for index in range(input_count)]
     np.savetxt(path, edges, fmt="%g")
     check_layer_sizes_or_refusal(path, edges)
+
+
+@pytest.mark.parametrize(
+    "error_value", ["#SPILL!", "#NV", pytest.param("#PUUTTUU!", marks=KNOWN_ISSUE)]
+)
+def test_spreadsheet_error_value_is_no_comment(tmp_path, error_value):
+    path = tmp_path / "edges.csv"
+    path.write_text(f"source,target,weight\n1,3,0.5\n{error_value},3,0.25\n")
+    if import_layer_sizes(path):
+        raise NetworkMisreadError

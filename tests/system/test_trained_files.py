@@ -240,13 +240,17 @@ def test_a_column_that_the_releases_did_not_match_hides_no_file(start_cluster, t
 
 
 @pytest.mark.parametrize(
-    ("id_hash", "content_hash"),
+    ("id_hash", "content_hash", "milliseconds"),
     [
-        pytest.param("0b47b2c4fcb1eb20752ac163e9d15c45", "0294c817d0c923b1", id="+00:00"),
-        pytest.param("0dc4b502311d2d07a7746a05b7904804", "692dedb68e641389", id="time and date"),
+        pytest.param(
+            "2671ff88f9b88a7d0fa38d8a6fc78d25", "65b1195a3f4d7fe7", 10, id=".010000+00:00"
+        ),
+        pytest.param("0b47b2c4fcb1eb20752ac163e9d15c45", "0294c817d0c923b1", 0, id="+00:00"),
+        pytest.param("0dc4b502311d2d07a7746a05b7904804", "692dedb68e641389", 0, id="time and date"),
         pytest.param(
             "4ec1cb66358768848829c71a6c95192d",
             "31b79beafc2f2d7e",
+            0,
             id="+03:00",
             marks=pytest.mark.xfail(
                 strict=True, raises=RowsLearnedTwiceError, reason="the copy lacks the offset"
@@ -255,7 +259,7 @@ def test_a_column_that_the_releases_did_not_match_hides_no_file(start_cluster, t
     ],
 )
 def test_a_json_copy_is_found_in_the_time_spellings_of_pandas(
-    start_cluster, tmp_path, id_hash, content_hash
+    start_cluster, tmp_path, id_hash, content_hash, milliseconds
 ):
     """d6211c7 stored the hashes for CSV files of this row."""
     model = tmp_path / "timed.toml"
@@ -263,7 +267,7 @@ def test_a_json_copy_is_found_in_the_time_spellings_of_pandas(
         PAYMENT_MODEL.replace("[network]", 'timestamps = ["time", "opened"]\n[network]')
     )
     trainer = Trainer(start_cluster(model=model, servers=1), tmp_path)
-    row = {"time": 1_711_958_401_000, "opened": 1_672_531_200_000}
+    row = {"time": 1_711_958_401_000 + milliseconds, "opened": 1_672_531_200_000}
     batch = {"producer_id": f"file-{id_hash}", "sequence": 0, "transactions": [row], "labels": [0]}
     batch |= {"producer_metadata": f"{1:016x}{content_hash}", "only_if_first": True}
     trainer.cluster.get_gateway().train_batch(batch)

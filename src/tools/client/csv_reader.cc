@@ -1,13 +1,9 @@
 #include "tools/client/csv_reader.h"
 
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <deque>
-#include <ranges>
 
 #include "api/http/json_text.h"
-#include "tools/client/cell_text.h"
 #include "tools/client/column_map.h"
 #include "tools/client/csv_header.h"
 #include "tools/client/csv_records.h"
@@ -145,39 +141,9 @@ class CsvReader final : public TableReader {
     return OkStatus();
   }
 
-  // A writer that quotes nothing can start one cell with a quote and end a later row's with one.
-  // Each line between them then has a cell for every column, and a number where `cells` has one.
-  bool MaySpanRows(const std::vector<std::string>& cells, size_t cell_index) const {
-    if (!cells[cell_index].contains('\n')) return false;
-    const auto is_number = [this](std::string_view text) {
-      return ParseCellNumber(text, columns_.options().has_decimal_comma).has_value();
-    };
-    size_t column_index = cell_index;
-    bool has_number = false;
-    for (const auto line : std::views::split(cells[cell_index], '\n')) {
-      if (line.begin() != cells[cell_index].begin() &&
-          std::exchange(column_index, 0) != cells.size())
-        return false;
-      for (const absl::string_view text :
-           absl::StrSplit(absl::string_view(line.data(), line.size()), start_.delimiter)) {
-        if (column_index == cells.size()) return false;
-        has_number |= is_number({text.data(), text.size()}) && is_number(cells[column_index]);
-        ++column_index;
-      }
-    }
-    return has_number && column_index == cell_index + 1;
-  }
-
   Status ConvertRecord(const CsvRecord& record, TableRow& row) {
     const std::vector<std::string>& cells = record.cells;
     RETURN_IF_ERROR(CheckCellCount(record));
-    for (size_t index = 0; index < cells.size(); ++index) {
-      if (!MaySpanRows(cells, index)) continue;
-      return MakeError(StatusCode::kInvalidArgument,
-                       "the quoted cell {} spans lines that look like rows; write the file with "
-                       "quoting, or as JSON Lines",
-                       index + 1);
-    }
     if (IsHeader(cells)) {
       return MakeError(StatusCode::kInvalidArgument, "the row repeats the header");
     }

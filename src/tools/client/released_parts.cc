@@ -1,5 +1,6 @@
 #include "tools/client/released_parts.h"
 
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 #define XXH_STATIC_LINKING_ONLY
 #include <xxhash.h>
@@ -41,6 +42,7 @@ constexpr auto kTimeSpellings = std::to_array<Spelling>({{},
                                                          {"%Y-%m-%d %H:%M:%S+00"},
                                                          {"%Y-%m-%d %H:%M:%S+00:00"},
                                                          {"%Y-%m-%d %H:%M:%E3S+00:00"},
+                                                         {"%Y-%m-%d %H:%M:%E6S+00:00"},
                                                          {"%Y-%m-%dT%H:%M:%S+00:00"}});
 constexpr auto kBooleanSpellings = std::to_array<Spelling>(
     {{}, {"", "True", "False"}, {"", "true", "false"}, {"", "TRUE", "FALSE"}});
@@ -95,6 +97,7 @@ Status ReadRespelledRow(RowSpool& spool, uint64_t row_index, const Spelling& spe
       const bool is_date = (spelling.date_field_mask & GetTimestampBit(features, slot)) != 0;
       text = absl::FormatTime(is_date ? "%Y-%m-%d" : std::string(spelling.time_format),
                               absl::FromUnixMillis(*time), absl::UTCTimeZone());
+      absl::StrReplaceAll({{".000000+", "+"}}, &text);  // As pandas does in a zoned column.
     }
   }
   return OkStatus();

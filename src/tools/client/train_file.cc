@@ -341,7 +341,7 @@ class Trainer {
     });
     Status status = CheckOverlaps(client_, spool_, known_, std::move(overlaps), matches);
     if (status.ok()) status = CheckAmbiguousRows(spool_, known_, ListUnsentRows(), matches);
-    if (status.ok() && !known_.name) {
+    if (status.ok() && (!known_.name || IsRemainder(known_))) {
       status = CheckSampledRows(client_, spool_, {known_.GetEndRowIndex(), spool_.row_count()});
     }
     has_overlap_ = absl::IsAlreadyExists(status);

@@ -133,7 +133,10 @@ std::optional<float> ParseValue(std::string_view cell) {
 // A spreadsheet's error values, such as #N/A and #REF!, are invalid cells and not comments.
 bool IsComment(std::string_view first_cell) {
   constexpr auto kErrorValues = std::to_array<std::string_view>(
-      {"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NUM!", "#NAME?", "#NULL!"});
+      {"#N/A",      "#REF!",     "#VALUE!", "#DIV/0!",       "#NUM!",   "#NAME?",
+       "#NULL!",    "#SPILL!",   "#CALC!",  "#ERROR!",       "#FIELD!", "#BLOCKED!",
+       "#CONNECT!", "#UNKNOWN!", "#BUSY!",  "#GETTING_DATA", "#NV",     "#N/D",
+       "#N/B",      "#WERT!",    "#BEZUG!", "#ZAHL!"});
   return (first_cell.starts_with('#') || first_cell.starts_with('%')) &&
          std::ranges::count(kErrorValues, first_cell) == 0;
 }

@@ -211,20 +211,5 @@ TEST_F(TableReaderTest, ErrorsNameTheCauseAndTheLine) {
               api::IsError(StatusCode::kInvalidArgument, "also a field"));
 }
 
-TEST_F(TableReaderTest, RowsBetweenTwoStrayQuotesAreRefused) {
-  options.label_column = "fraud";
-  for (const char* text :
-       {"amount|fraud|memo\n1|0|\"Happy\n2|1|rent\n3|0|TV 32\"\n",
-        "memo,amount,fraud\r\n\",1,0\r\nTV 32\",3,0\r\n", "amount,fraud,memo\n1,0,\"\n3,0,\"\n"}) {
-    EXPECT_THAT(ReadTable(text).status(),
-                api::IsError(StatusCode::kInvalidArgument, "look like rows"))
-        << text;
-  }
-  for (const char* text : {"amount,memo,fraud\n1,\"12, Main St\nNairobi, 00100\",0\n",
-                           "amount,memo,fraud\n1,\"1,2,3\n4,5,6\",0\n"}) {
-    EXPECT_EQ(ReadTable(text).status(), OkStatus()) << text;
-  }
-}
-
 }  // namespace
 }  // namespace neurocut::tools
