@@ -43,10 +43,11 @@ Replies ReadRetainedFiles(runtime::Directory& directory) {
 }
 
 // Passes a peer's `replies` to a controller with a new disk. Returns a reply for each of its files.
-// Each reply with a block takes `transfer_time`, during which no heartbeat arrives. `loss_counts`,
-// if not empty, has the number of lost requests before each reply, and the copy then gets 45 s.
+// Each reply but the first `fast_reply_count` takes `transfer_time`, during which no heartbeat
+// arrives. `loss_counts`, if not empty, has the number of lost requests before each reply, and the
+// copy then gets 45 s.
 Replies CopyToNewDisk(Replies replies, Duration transfer_time = 0s,
-                      std::vector<int> loss_counts = {}) {
+                      std::vector<int> loss_counts = {}, uint64_t fast_reply_count = 0) {
   const runtime::Topology topology{.controller_count = 3};
   FakeEnvironment environment(topology, topology.GetController(0));
   simulation::SimulatedDisk disk;
@@ -78,7 +79,7 @@ Replies CopyToNewDisk(Replies replies, Duration transfer_time = 0s,
   for (int round = 0; round < (loss_counts.empty() ? 10 : 45); ++round) {
     for (const auto& [receiver, message] : environment.TakeMessages()) {
       const uint64_t index = message.export_request().log_read().cursor().file_number();
-      if (replies.at(index).ByteSizeLong() > 0) environment.AdvanceTime(transfer_time);
+      if (index >= fast_reply_count) environment.AdvanceTime(transfer_time);
       advance_controller();
       if (!loss_counts.empty() && loss_counts.at(index)-- > 0) continue;
       wire::ExportReply reply;
@@ -121,7 +122,8 @@ TEST(RetainedLogRepairerTest, CopyCompletesIfEachReplyOutlastsTheFirstTimeout) {
 }
 
 TEST(RetainedLogRepairerTest, CopyCompletesIfAFastReplyPrecedesEachSlowOne) {
-  EXPECT_EQ(CountRecords(CopyToNewDisk({MakeReply({}, false), MakeReply({11}, true)}, 5s)), 1);
+  const Replies replies = {MakeReply({}, false), MakeReply({11}, true)};
+  EXPECT_EQ(CountRecords(CopyToNewDisk(replies, 5s, {}, /*fast_reply_count=*/1)), 1);
 }
 
 TEST(RetainedLogRepairerTest, TimeoutShrinksAfterAFastReply) {

@@ -76,7 +76,7 @@ bool CompletesCheckpointAfterIsolation(uint64_t seed, Duration peer_downtime) {
 }
 
 TEST(IsolatedServerTest, CheckpointsContinueOnItsPeers) {
-  for (uint64_t seed = 7; seed <= 9; ++seed) {
+  for (uint64_t seed = 7; seed <= 26; ++seed) {
     EXPECT_TRUE(CompletesCheckpointAfterIsolation(seed, /*peer_downtime=*/0s)) << "seed " << seed;
   }
 }
