@@ -110,6 +110,14 @@ def test_a_remainder_with_a_recomputed_field_is_refused(trainer):
     assert "ids and timestamps" in trainer.get_refusal_of_rows(rows, producer_id="remainder:1")
 
 
+def test_a_pandas_index_hides_no_window_after_an_edit(trainer, start_cluster, tmp_path):
+    trainer.train_rows([{"": index} | row for index, row in enumerate(ROWS[:1500])])
+    model = export_edited_model(trainer.cluster, tmp_path / "export", '"terminal"', '"country"')
+    trainer.cluster = start_cluster(model=model, servers=1)
+    rows = [{"": index} | row for index, row in enumerate(ROWS[500:])]
+    assert "other [features]" in trainer.get_refusal_of_rows(rows)
+
+
 def test_a_copy_of_periodic_times_is_no_id(trainer):
     for seed, period_seconds in enumerate([1, 1, 60, 60]):
         times = [1_711_944_000 + period_seconds * index for index in range(1000)]

@@ -219,7 +219,10 @@ uint64_t HashCellText(std::string_view column, std::string_view text) {
 uint64_t HashRowTexts(const TableRow& row, const TableOptions& options) {
   if (options.has_array_values) return 0;
   uint64_t sum = row.field_text_hash;
-  for (const auto& [name, text] : row.other_cells) sum += HashCellText(name, text);
+  for (const auto& [name, text] : row.other_cells) {
+    // The index of pandas restarts in each file.
+    if (!name.empty() || !api::ParseFiniteNumber(text)) sum += HashCellText(name, text);
+  }
   for (const auto& [path, text] : row.nested_cells) sum += HashCellText(path, text);
   return sum;
 }
