@@ -296,6 +296,11 @@ void BootstrapProtocol::CreateGenerationIfPromised(const ReportList& reports, Ti
     const gate::DiskState& disk = report->disk();
     ++(disk.is_damaged() ? damaged_count : intact_count);
     if (!disk.has_copy()) continue;
+    // The ballot was chosen while that disk was unreadable. The next proposal has a higher one.
+    if (disk.copy().generation() >= proposed_ballot_) {
+      proposed_ballot_ = 0;
+      return;
+    }
     ++copy_count;
     if (!freshest || IsNewerCopy(disk.copy(), *freshest)) freshest = &disk.copy();
   }

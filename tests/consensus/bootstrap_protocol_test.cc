@@ -54,6 +54,22 @@ class Simulation {
     return false;
   }
 
+  // Restarts every controller with a state file that is unreadable until a cold start is proposed.
+  void RestartWithUnreadableStateFiles() {
+    for (Machine& machine : machines_) {
+      machine.old_disk = std::exchange(machine.disk, {});
+      machine.disk.set_is_damaged(true);
+      Restart(machine);
+    }
+    for (int tick = 0; tick < 250; ++tick) RunTick();
+    for (Machine& machine : machines_) {
+      const uint64_t ballot = machine.disk.promised_ballot();
+      machine.disk = machine.old_disk;
+      machine.disk.set_promised_ballot(std::max(ballot, machine.disk.promised_ballot()));
+    }
+    for (int tick = 0; tick < 1500; ++tick) RunTick();
+  }
+
   // From now on a disk fault empties any disk, and rolls back none.
   void EnableLossOfSeveralDisks() { empties_several_disks_ = true; }
 
@@ -327,6 +343,17 @@ TEST(BootstrapProtocolTest, ForksNoHistoryUnlessAllDisksAreEmpty) {
     }
     EXPECT_GT(recovery_count, 0);
     EXPECT_LT(recovery_count, kSeedCount);
+  }
+}
+
+TEST(BootstrapProtocolTest, RestoredStateFilesDoNotRepeatAGeneration) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Simulation simulation(5, seed, /*accept_bare_majority=*/false);
+    simulation.RestartWithUnreadableStateFiles();
+    const size_t generation_count = simulation.generation_count();
+    ASSERT_GT(generation_count, 0);
+    simulation.RestartWithUnreadableStateFiles();
+    EXPECT_GT(simulation.generation_count(), generation_count) << seed;
   }
 }
 
