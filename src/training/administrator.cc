@@ -39,6 +39,7 @@ bool Administrator::LoadState(const wire::Record& head) {
   const replication::AppliedBatchTable& table = parts_.log.applied_batch_table();
   if (!state_ && table.version() == Version(head.version())) {
     state_ = table.admin_state();
+    was_snapshot_due_at_takeover_ = IsAutomaticSnapshotDue(head);
     UpdatePauses();
   }
   return state_.has_value();
@@ -139,7 +140,21 @@ bool Administrator::IsAutomaticSnapshotDue(const wire::Record& head) const {
          !runtime::IsInitialState(checkpoint) &&
          (state_->snapshots().empty() ||
           state_->snapshots().rbegin()->record().state() != checkpoint) &&
-         HaveServersReported() && FindCheckpointRecord(head) != nullptr;
+         FindCheckpointRecord(head) != nullptr;
+}
+
+bool Administrator::MayDisplaceRollbackTarget(const wire::Record& head) const {
+  const runtime::Environment& environment = parts_.environment;
+  if (!was_snapshot_due_at_takeover_ ||
+      environment.GetTime() >= start_time_ + 2 * environment.tuning().request_timeout) {
+    return false;
+  }
+  wire::Snapshot snapshot;
+  snapshot.set_is_automatic(true);
+  *snapshot.mutable_record() = MakeSnapshotRecord(*FindCheckpointRecord(head));
+  wire::AdminState state = *state_;
+  return snapshots_.AddSnapshot(std::move(snapshot), state).ok() &&
+         state.snapshots_size() <= state_->snapshots_size();
 }
 
 StatusOr<wire::Record> Administrator::FindRollbackSnapshot(uint64_t version) const {
@@ -205,7 +220,10 @@ std::optional<Request> Administrator::ChooseRequest(
       return entry.request;
     }
   }
-  if (HasPendingRollback() || !IsAutomaticSnapshotDue(head)) return std::nullopt;
+  if (HasPendingRollback() || !HaveServersReported() || !IsAutomaticSnapshotDue(head) ||
+      MayDisplaceRollbackTarget(head)) {
+    return std::nullopt;
+  }
   Request request;
   request.set_kind(Request::CREATE_SNAPSHOT);
   return request;

@@ -67,6 +67,9 @@ class Administrator {
   // Until then, the copies and the sizes of the snapshots are only partly known.
   bool HaveServersReported() const;
   bool IsAutomaticSnapshotDue(const wire::Record& head) const;
+  // Requires a due snapshot. The previous coordinator may have deferred it for a rollback whose
+  // request has yet to reach this one.
+  bool MayDisplaceRollbackTarget(const wire::Record& head) const;
   // The record of the newest complete checkpoint, or nullptr if that cannot become a snapshot.
   const wire::Record* FindCheckpointRecord(const wire::Record& head) const;
   // Among the listed and the expired ones.
@@ -93,6 +96,7 @@ class Administrator {
   CopyPlanner copies_;
   std::optional<wire::AdminState> state_;  // At the coordinator's head.
   std::optional<RollbackDriver> rollback_;
+  bool was_snapshot_due_at_takeover_ = false;
   uint64_t awaited_scrub_version_ = 0;  // See DesiredState. It stays set after the wait.
 };
 

@@ -175,11 +175,11 @@ TEST(RestorePointTest, RollbackNeverLeavesAGatewayWithoutAServer) {
   }
 }
 
-// The parameter is whether a manual snapshot is requested during the wait.
-class WaitingRollbackTest : public testing::TestWithParam<bool> {};
-
-TEST_P(WaitingRollbackTest, NoNewSnapshotDisplacesItsTarget) {
-  const auto scenario = [](Simulation& run) {
+// Returns the outcome of a rollback to the oldest snapshot. The coordinator is killed while it
+// waits, after `before_takeover` has returned.
+std::optional<Status> RunRollbackWithTakeover(auto before_takeover) {
+  std::optional<Status> status;
+  const auto scenario = [&](Simulation& run) {
     AdminClient admin(run);
     run.scheduler.RunFor(10s);  // Fills the budget.
     // A new coordinator awaits the scan of every absent server.
@@ -190,25 +190,53 @@ TEST_P(WaitingRollbackTest, NoNewSnapshotDisplacesItsTarget) {
     const uint64_t displaced_version = get_oldest_version();
     ASSERT_TRUE(
         run.scheduler.RunUntil([&] { return get_oldest_version() != displaced_version; }, 5s));
-    std::optional<Status> status;
     admin.Start(MakeRollback(get_oldest_version()),
                 [&](const StatusOr<wire::AdminReply>& reply) { status = reply.status(); });
-    run.scheduler.RunFor(200ms);
-    if (GetParam()) admin.Start(MakeAdminRequest(Request::CREATE_SNAPSHOT));
-    run.scheduler.RunFor(3s);
+    before_takeover(run, admin);
     EXPECT_EQ(status, std::nullopt);
     run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 100ms);
     admin.FinishRequests();
-    EXPECT_EQ(status, OkStatus());
   };
   RunScenario({.partition_count = 1,
                .checkpoint_interval = 300ms,
                .snapshot_interval = 1s,
                .snapshot_budget_bytes = 12'000},
               scenario, 1, MakeSmallModel);
+  return status;
+}
+
+// The parameter is whether a manual snapshot is requested during the wait.
+class WaitingRollbackTest : public testing::TestWithParam<bool> {};
+
+TEST_P(WaitingRollbackTest, NoNewSnapshotDisplacesItsTarget) {
+  const auto before_takeover = [](Simulation& run, AdminClient& admin) {
+    run.scheduler.RunFor(200ms);
+    if (GetParam()) admin.Start(MakeAdminRequest(Request::CREATE_SNAPSHOT));
+    run.scheduler.RunFor(3s);
+  };
+  EXPECT_EQ(RunRollbackWithTakeover(before_takeover), OkStatus());
 }
 
 INSTANTIATE_TEST_SUITE_P(Snapshots, WaitingRollbackTest, testing::Bool());
+
+// After `wait_duration`, the request reaches no coordinator for 7 s, as after a gateway's failure.
+std::optional<Status> RunRollbackWithLateResend(Duration wait_duration) {
+  return RunRollbackWithTakeover([=](Simulation& run, AdminClient& /*admin*/) {
+    run.scheduler.RunFor(wait_duration);
+    run.cluster.set_interceptor(
+        [&run, end_time = run.scheduler.now() + 7s](NodeId, NodeId, wire::Envelope& message) {
+          return !message.has_admin_query() || run.scheduler.now() >= end_time;
+        });
+  });
+}
+
+TEST(RestorePointTest, DeferredSnapshotWaitsForTheResendOfARollback) {
+  EXPECT_EQ(RunRollbackWithLateResend(3s), OkStatus());
+}
+
+TEST(RestorePointTest, KnownIssueSnapshotThatBecomesDueBeforeAResendDisplacesTheTarget) {
+  EXPECT_EQ(RunRollbackWithLateResend(100ms).value_or(OkStatus()).code(), StatusCode::kNotFound);
+}
 
 }  // namespace
 }  // namespace neurocut::simulation
