@@ -14,3 +14,7 @@ Found by a model testing the fix of [the corrupt copy of a snapshot](bug-corrupt
 
 **A second case.** With 3 partitions of 1 replica, a remote replica that was down for 6 s still needed that space. The writer had sent a new file to a substitute, so the returned server's copy had another stream id and was replaced.
 It is now replaced only once running servers no longer have the writer's file in two domains. `IdleRestartOfARemoteReplicaNeedsNoSpaceForACheckpoint` fails without that.
+
+**Still open.** A model testing that fix found that the space is still needed if the idle state is a snapshot. The server repeats failing writes, and alternates between `lagging` and `healthy`. No data is lost.
+From the code, `CopyPlanner` deletes the substitute's copy as surplus. Keeping that copy while the regular holders of the target have different streams was tried.
+`KnownIssueTest.IdleRestartAfterASnapshotNeedsSpaceForACheckpoint` had the same 5 write errors with it, so it was reverted.

@@ -721,9 +721,11 @@ TEST(MemoryCorruptionTest, RestartedServerReplacesItsCorruptCheckpoint) {
 }
 
 // Fills the disk of `server` before the restart.
-size_t CountWriteErrorsAfterIdleRestart(UncheckedRun& run, NodeId server, Duration downtime) {
+size_t CountWriteErrorsAfterIdleRestart(UncheckedRun& run, NodeId server, Duration downtime,
+                                        bool has_snapshot = false) {
   run.scheduler.RunFor(3s);
   run.TrainBatches(10);
+  if (has_snapshot) CreateSnapshot(run);
   run.scheduler.RunFor(15s);
   run.cluster.GetMachine(server).disk.set_full(true);
   run.scheduler.RunFor(5s);
@@ -744,6 +746,12 @@ TEST(MemoryCorruptionTest, IdleRestartNeedsNoSpaceForACheckpoint) {
 TEST(MemoryCorruptionTest, IdleRestartOfARemoteReplicaNeedsNoSpaceForACheckpoint) {
   UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 3, .replica_count = 1});
   EXPECT_EQ(CountWriteErrorsAfterIdleRestart(run, NodeId(1), 6s), 0);
+}
+
+// Open bug: journal/bug-idle-restart-needs-checkpoint-space.md. Invert the test once it is fixed.
+TEST(KnownIssueTest, IdleRestartAfterASnapshotNeedsSpaceForACheckpoint) {
+  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 3, .replica_count = 1});
+  EXPECT_GT(CountWriteErrorsAfterIdleRestart(run, NodeId(1), 6s, /*has_snapshot=*/true), 0);
 }
 
 // The parameter is the server that loses its disk.
