@@ -67,6 +67,20 @@ def test_a_window_with_a_recomputed_field_is_learned_once(trainer, begin, overri
     assert trainer.count_applied_rows() == len(rows)
 
 
+@KNOWN_ISSUE
+@pytest.mark.parametrize(("period_seconds", "direction"), [(7, -1), (60, 1)])
+def test_reordered_or_periodic_rows_with_a_recomputed_field_are_learned_once(
+    trainer, period_seconds, direction
+):
+    rows = [
+        row | {"time": 1_711_944_000 + period_seconds * index} for index, row in enumerate(ROWS)
+    ]
+    trainer.train_rows(rows)
+    changed_rows = [row | {"amount": row["amount"] + 1} for row in rows[::direction]]
+    trainer.train_rows(changed_rows, check=False)
+    check_row_count(trainer.count_applied_rows(), len(rows))
+
+
 def make_sales(day, customer_count, has_ids):
     generator = random.Random(day)
     return [
