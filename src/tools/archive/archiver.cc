@@ -54,7 +54,8 @@ StatusOr<ClusterPosition> FetchPosition(BlockingClient& client) {
 // A gateway names its cluster only once it has read a version, which this request awaits.
 Status WaitForClusterId(BlockingClient& client, const ClusterIdentity& cluster,
                         const ArchiverOptions& options) {
-  const TimePoint deadline = BootClock::now() + kProgressTimeout;
+  const TimePoint deadline =
+      options.is_following ? kDistantFuture : BootClock::now() + kProgressTimeout;
   for (Status last_error; cluster.GetId().empty();) {
     Status status = client.Get("/v1/admin/state").status();
     if (!IsRetryable(status) || BootClock::now() >= deadline || options.is_stop_requested()) {
@@ -223,7 +224,11 @@ class Archiver {
       const uint64_t previous_version = GetNewestStepVersion();
       ASSIGN_OR_RETURN(const LogCopier::Outcome outcome,
                        copier_.CopySteps(index, position->version));
-      if (GetNewestStepVersion() > previous_version) progress_time_ = BootClock::now();
+      // Until the limit is known, later steps do not bring the end of the run closer.
+      if (GetNewestStepVersion() > previous_version &&
+          (retention_megabytes_ || previous_version < *start_version_)) {
+        progress_time_ = BootClock::now();
+      }
       if (!outcome.read_status.ok()) RETURN_IF_ERROR(TolerateError(outcome.read_status));
     }
     const bool has_searched = copier_.HasSearchedControllers(position->controller_count);

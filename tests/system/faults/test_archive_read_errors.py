@@ -3,9 +3,11 @@
 import contextlib
 import subprocess
 
+import pytest
 from harness.processes import TIMEOUT_SECONDS, build_command, wait_until
 from harness.workload import PAYMENT_MODEL, make_batch
 from test_controller_recovery import (
+    build_read_error_prefix,
     inject_into_calls,
     restart_node,
     wait_for_commits,
@@ -43,6 +45,38 @@ def test_run_waits_for_a_cold_start(create_scenario, tmp_path):
             assert process.wait(TIMEOUT_SECONDS) == 0, process.stderr.read()
         finally:
             process.kill()
+
+
+def test_following_run_outlasts_the_timeout_of_a_cold_start(create_scenario, tmp_path):
+    cluster = create_scenario(model_text=PAYMENT_MODEL, partitions=1, replicas=1).cluster
+    cluster.start_nodes(*cluster.list_names("gateway"))
+    options = {"url": cluster.list_urls()[0], **cluster.get_client_options("admin")}
+    command = build_command("archive", tmp_path / "archive", "--follow", **options)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert "Retrying" in process.stderr.readline()
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(65)  # The timeout of other runs is 60 s.
+        finally:
+            process.kill()
+
+
+def test_run_fails_if_the_stored_limit_stays_unreadable(create_scenario, tmp_path):
+    cluster = create_scenario(model_text=PAYMENT_MODEL, partitions=1, replicas=1).cluster
+    cluster.start()
+    cluster.stop()
+    # As after an upgrade, these files exist although no limit is committed.
+    names = cluster.list_names("controller")[:2]
+    paths = [cluster.get_data_directory(name) / "log/retention" for name in names]
+    for path in paths:
+        path.write_bytes(bytes(64))
+    cluster.command_prefixes = dict.fromkeys(names, build_read_error_prefix(paths))
+    cluster.start()
+    options = {"url": cluster.list_urls()[0], **cluster.get_client_options("admin")}
+    command = build_command("archive", tmp_path / "archive", **options)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+    assert result.returncode == 1
+    assert "retention: Input/output error" in result.stderr
 
 
 def test_limit_is_lowered_only_after_unreadable_steps_are_copied(create_scenario, tmp_path):
