@@ -118,6 +118,43 @@ def test_serial_ids_with_a_recomputed_field_are_learned_once(trainer, email_coun
     check_row_count(trainer.count_applied_rows(), len(rows))
 
 
+def test_a_refusal_lists_no_rows_with_a_recomputed_field_as_new(trainer):
+    trainer.train_rows(ROWS[:2500])
+    rows = [row | {"amount": row["amount"] + index % 2} for index, row in enumerate(ROWS)]
+    assert "cannot list them" in trainer.get_refusal_of_rows(rows[500:])
+
+
+@KNOWN_ISSUE
+def test_a_filtered_extract_is_learned_once_after_an_edit(trainer, start_cluster, tmp_path):
+    trainer.train_rows(ROWS[::2])
+    model = export_edited_model(trainer.cluster, tmp_path / "export", '"terminal"', '"country"')
+    trainer.cluster = start_cluster(model=model, servers=1)
+    trainer.train_rows(ROWS, check=False)
+    check_row_count(trainer.count_applied_rows(), len(ROWS))
+
+
+class NewFileRefusedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=NewFileRefusedError, reason="ids and timestamps are equal")
+@pytest.mark.parametrize(
+    "offsets",
+    [range(0, 12_000, 12), random.Random(1).sample(range(10**7), 1000)],
+    ids=["periodic times", "signup times"],
+)
+def test_new_events_with_recurring_ids_and_timestamps_are_applied(trainer, offsets):
+    for seed in range(2):
+        rows = [
+            row | {"id": 1 + index, "time": 1_711_944_000 + offsets[index]}
+            for index, row in enumerate(make_table(seed, len(offsets)))
+        ]
+        result = trainer.train_rows(rows, check=False)
+        if "ids and timestamps of trained rows" in result.stderr:
+            raise NewFileRefusedError
+        assert result.returncode == 0, result.stderr
+
+
 def test_a_remainder_with_a_recomputed_field_is_refused(trainer):
     trainer.train_rows(ROWS[:1000])
     rows = [row | {"amount": row["amount"] + 1} for row in ROWS]

@@ -339,11 +339,13 @@ class Trainer {
     std::erase_if(overlaps, [this](const Overlap& overlap) {
       return overlap.producer_id == known_.unused_producer_id;
     });
-    Status status = CheckOverlaps(client_, spool_, known_, std::move(overlaps), matches);
-    if (status.ok()) status = CheckAmbiguousRows(spool_, known_, ListUnsentRows(), matches);
-    if (status.ok() && (!known_.name || IsRemainder(known_))) {
+    Status status;
+    // This comes first, because the other refusals list rows with a changed field as new.
+    if (!known_.name || IsRemainder(known_)) {
       status = CheckSampledRows(client_, spool_, {known_.GetEndRowIndex(), spool_.row_count()});
     }
+    if (status.ok()) status = CheckOverlaps(client_, spool_, known_, std::move(overlaps), matches);
+    if (status.ok()) status = CheckAmbiguousRows(spool_, known_, ListUnsentRows(), matches);
     has_overlap_ = absl::IsAlreadyExists(status);
     return status;
   }
