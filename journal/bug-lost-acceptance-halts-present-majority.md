@@ -9,6 +9,6 @@ Found by a model testing the operator's runbooks.
 - **Fix.** A controller exits when the acceptances of a majority exclude its log. If those of a minority do, the cluster stops, as it does for the
   same evidence on a gateway. A register of another history is restored from the majority's logs, whatever it has accepted.
 - **Test.** `test_acceptance_in_a_lost_history_does_not_halt_the_present_majority` in `test_lost_commits.py`.
-- **Cost.** A controller of a lost history that hears no majority logs the cause and waits, where it used to exit. A majority that returns with
-  such a history stops the cluster until the operator empties those disks; the two cases cannot be told apart.
-- **Limit.** A register whose acceptance has no later record shows no other history. If it becomes the seed, it still halts controllers with later commits.
+- **Cost.** A controller of a lost history that hears no majority logs the cause and waits, where it used to exit. That caused
+  [two regressions](bug-empty-controller-completes-lost-majority.md).
+- **Related.** [An acceptance without a later record](bug-register-acceptance-halts-majority.md) still halted the majority.

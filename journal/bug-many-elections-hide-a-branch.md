@@ -15,6 +15,13 @@ and `late-controller-of-lost-branch-joins`.
 - **Tests.** `LostCommitsTest.LateControllerIsManyElections*`, `ControllerOfTheSameHistoryRejoinsAfterManyElections`, and `HistoryGuardTest.*MuchLater*`.
 - **Cost.** A controller that has missed 16 elections rejoins one exchange of heartbeats later. After 10,000 it is refused, logs the cause,
   and needs an empty disk. Heartbeats have a new field.
-- **Limits.** Epochs that an earlier release has dropped leave no evidence, and count as the same history. So does the report of a server or gateway
-  that has missed 10,000 elections. If a lost history seeds etcd before any acceptance, and its controller is removed before it has sent a heartbeat,
-  the others wait with their logs intact until it returns.
+
+## Still open
+
+In each case, the nodes have the same evidence as in a case without a fork. The alternatives were rejected on paper.
+
+| Case | Why it stays | Test |
+|---|---|---|
+| Epochs that an earlier release has dropped count as the same history. | Their ids are on no disk. Refusing them would also refuse every lagging controller of the same history. | `KnownIssueLostHeadPassesIfAnEarlierReleaseDroppedItsEpoch` |
+| So does the report of a server or gateway that has missed 10,000 elections. | The full lineage is bounded. A stop would let any node with an old disk stop a cluster that has lost nothing. | `KnownIssueLostReportPassesAfterTheFullLineageDropsItsEpoch` |
+| A lost history that is 16 elections ahead seeds etcd before any acceptance, and its controller is removed before it has sent a heartbeat. The others wait, with their logs intact, until it returns. | Their disks may only be old, and then restoring the register would fork the history. | `KnownIssueMajorityWaitsForTheControllerThatSeededTheRegister` |

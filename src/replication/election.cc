@@ -207,14 +207,25 @@ void Election::HandleDivergedRegister(const wire::Decision& decision) {
   const auto has_own_history = [&](NodeId controller) {
     const wire::Record& head = peers_.GetHeartbeat(controller).head();
     return peers_.IsAlive(controller) &&
-           lineage_.CompareRecords(head, decision.record()) == HistoryRelation::kDiverged &&
+           lineage_.CompareDecision(head, decision) == HistoryRelation::kDiverged &&
            !HaveDiverged(head, *log_.head());
   };
-  if (std::ranges::count_if(topology.ListControllers(), has_own_history) >= topology.majority()) {
+  if (std::ranges::count_if(topology.ListControllers(), has_own_history) >= topology.majority() &&
+      !DeferRestoration(decision)) {
     accepted_loss_ = log_.head()->accepted_loss();
     return RestoreRegister(decision);
   }
   RejectRegisterValue(decision, "of another history than this controller's log");
+}
+
+// The register may hold the controllers' only durable copy of an accepted loss. Within the status
+// timeout, HistoryGuard halts this controller if the other nodes show that it is the present one.
+bool Election::DeferRestoration(const wire::Decision& decision) {
+  if (decision.accepted_loss().epoch() <= log_.head()->accepted_loss().epoch()) return false;
+  const TimePoint now = environment_.GetTime();
+  restoration_time_ = std::min(
+      restoration_time_, now + environment_.tuning().GetStatusTimeout(environment_.topology()));
+  return now < restoration_time_;
 }
 
 void Election::RejectRegisterValue(const wire::Decision& decision, std::string_view reason) {
@@ -262,15 +273,12 @@ void Election::FinishOperation(const runtime::RegisterValue& value) {
   }
   revision_ = value.revision;
   if (const wire::Record* head = log_.head()) {
-    const HistoryRelation relation = lineage_.CompareRecord(decision.record());
+    const HistoryRelation relation = lineage_.CompareDecision(*head, decision);
     if (relation == HistoryRelation::kDiverged) return HandleDivergedRegister(decision);
     if (relation == HistoryRelation::kUnknown) {
       return RejectRegisterValue(decision,
                                  "of a history that cannot be compared with this controller's log "
                                  "yet; waiting for a controller with the full lineage");
-    }
-    if (IsAcceptedAsLost(decision.accepted_loss(), head->epoch(), head->version())) {
-      return environment_.Halt(MakeLostLogError(*head));
     }
   }
   accepted_loss_ = decision.accepted_loss();

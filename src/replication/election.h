@@ -81,6 +81,8 @@ class Election {
   void RestoreRegister(const wire::Decision& decision);
   void HandleDivergedRegister(const wire::Decision& decision);
   // Logs `reason`, and delays the next call of the register.
+  // Returns whether the diverged `decision` must stay in the register for now.
+  bool DeferRestoration(const wire::Decision& decision);
   void RejectRegisterValue(const wire::Decision& decision, std::string_view reason);
   // Returns whether it has started a write.
   bool AcceptLossIfRequested(const wire::Record* record);
@@ -115,6 +117,7 @@ class Election {
 
   std::optional<Operation> operation_;
   bool is_call_outstanding_ = false;
+  TimePoint restoration_time_ = kDistantFuture;
   TimePoint next_call_time_ = kDistantPast;
 };
 

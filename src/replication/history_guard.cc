@@ -1,6 +1,7 @@
 #include "replication/history_guard.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "replication/lineage.h"
 #include "storage/block_file.h"
@@ -58,7 +59,8 @@ HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::Consensus
       directory_(directory),
       cluster_id_(std::move(cluster_id)),
       accepted_cluster_id_(std::move(accepted_cluster_id)),
-      check_times_(environment.topology().node_count(), kDistantPast) {
+      check_times_(environment.topology().node_count(), kDistantPast),
+      reported_cluster_ids_(environment.topology().node_count()) {
   const auto lost_commit = ReadLostCommit(directory);
   if (!lost_commit.ok()) environment_.Halt(lost_commit.status());
   lost_commit_ = lost_commit.value_or(std::nullopt);
@@ -154,7 +156,8 @@ bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& hea
 }
 
 // Each history numbers its own acceptances, so a higher epoch does not prove that an acceptance is
-// the later one. The history in the logs of a majority is the present one.
+// the later one. The servers and gateways take precedence over a majority of logs without it,
+// because an empty controller copies the first head that it gets, and may complete that majority.
 bool HistoryGuard::CheckAcceptedLoss(NodeId controller, const wire::Heartbeat& heartbeat,
                                      HistoryRelation relation) {
   const wire::AcceptedLoss& loss = heartbeat.accepted_loss();
@@ -168,7 +171,7 @@ bool HistoryGuard::CheckAcceptedLoss(NodeId controller, const wire::Heartbeat& h
     });
   };
   const runtime::Topology& topology = environment_.topology();
-  if (count_peers(true) >= topology.majority()) {
+  if (count_peers(true) >= topology.majority() || HaveMostNodesAccepted(loss)) {
     environment_.Halt(MakeLostLogError(*log_.head()));
   } else if (count_peers(false) + 1 >= topology.majority()) {
     wire::RecordId id = MakeRecordId(heartbeat.head());
@@ -189,8 +192,13 @@ bool HistoryGuard::CheckAcceptedLoss(NodeId controller, const wire::Heartbeat& h
 bool HistoryGuard::IsLogExcluded(const wire::AcceptedLoss& loss, HistoryRelation relation) const {
   const wire::Record* head = log_.head();
   return head != nullptr && loss.epoch() > accepted_loss_.epoch() &&
-         (relation == HistoryRelation::kDiverged ||
-          IsAcceptedAsLost(loss, head->epoch(), head->version()));
+         (relation == HistoryRelation::kDiverged || IsExcludedByLoss(*head, loss));
+}
+
+bool HistoryGuard::HaveMostNodesAccepted(const wire::AcceptedLoss& loss) const {
+  const runtime::Topology& topology = environment_.topology();
+  return std::cmp_greater(2 * std::ranges::count(reported_cluster_ids_, loss.cluster_id()),
+                          topology.node_count() - topology.controller_count);
 }
 
 void HistoryGuard::WarnIfStillUnknown(NodeId controller, HistoryRelation relation) {
@@ -223,6 +231,7 @@ void HistoryGuard::ObserveAcceptedLoss(const wire::AcceptedLoss& loss) {
 
 bool HistoryGuard::CheckRecord(NodeId node, const wire::RecordId& id) {
   check_times_[node.value()] = environment_.GetTime();
+  reported_cluster_ids_[node.value()] = id.accepted_loss().cluster_id();
   if (!PrecedesAcceptedLoss(id)) {
     return (!id.has_hash() && !id.has_accepted_loss()) || CheckClaim(node, id);
   }
@@ -230,7 +239,10 @@ bool HistoryGuard::CheckRecord(NodeId node, const wire::RecordId& id) {
   return false;
 }
 
+// Reading the register takes a majority with this acceptance. Before that, it may be of a lost
+// history, and a node that adopted it would count in the other controllers' HaveMostNodesAccepted.
 void HistoryGuard::SendLossNotice(NodeId node, wire::LossNotice notice) {
+  if (!has_read_register_) return;
   *notice.mutable_accepted_loss() = accepted_loss_;
   wire::Envelope message;
   *message.mutable_loss_notice() = std::move(notice);
@@ -311,6 +323,7 @@ bool HistoryGuard::IsAcceptanceMissing() const {
 }
 
 void HistoryGuard::Advance(bool has_recent_commit) {
+  has_read_register_ = true;
   if (!has_checked_nodes_) {
     const TimePoint now = environment_.GetTime();
     if (!confirmation_deadline_) {
@@ -361,7 +374,9 @@ void HistoryGuard::ReadRegisterIfDue() {
         is_reading_ = false;
         wire::Decision decision;
         if (!value.ok() || !decision.ParseFromString(value->bytes)) return;
-        const HistoryRelation relation = lineage_.CompareRecord(decision.record());
+        const HistoryRelation relation = log_.head() == nullptr
+                                             ? HistoryRelation::kSame
+                                             : lineage_.CompareDecision(*log_.head(), decision);
         if (relation == HistoryRelation::kUnknown) return;
         if (relation == HistoryRelation::kSame) ObserveAcceptedLoss(decision.accepted_loss());
         if (IsResolved(claim)) return;

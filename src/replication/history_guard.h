@@ -102,12 +102,15 @@ class HistoryGuard {
   bool CheckRecord(NodeId node, const wire::RecordId& id);
   bool CheckClaim(NodeId node, const Claim& claim);
   void SendLossNotice(NodeId node, wire::LossNotice notice);
-  // Returns false if the sender's accepted loss may exclude the log. Halts the node if that of a
-  // majority does, and stops the cluster if that of a minority does.
+  // Returns false if the sender's accepted loss may exclude the log. If it does, this halts the
+  // node when a majority of the controllers or of the other nodes agree, and else stops the
+  // cluster.
   bool CheckAcceptedLoss(NodeId controller, const wire::Heartbeat& heartbeat,
                          HistoryRelation relation);
   // `relation` is that of the history which has accepted `loss`.
   bool IsLogExcluded(const wire::AcceptedLoss& loss, HistoryRelation relation) const;
+  // Whether more than half of all servers and gateways last reported `loss`.
+  bool HaveMostNodesAccepted(const wire::AcceptedLoss& loss) const;
   void WarnIfStillUnknown(NodeId controller, HistoryRelation relation);
   void ReadRegisterIfDue();
   void Fail(NodeId witness, const Claim& claim, std::string_view difference);
@@ -127,6 +130,7 @@ class HistoryGuard {
   std::optional<uint64_t> replaced_loss_epoch_;  // Of accepted_loss_ at the request.
   // Every server and gateway has reported since this process started, or counts as down.
   bool has_checked_nodes_ = false;
+  bool has_read_register_ = false;
   bool is_confirmed_ = false;
   bool has_confirmed_peer_ = false;
   bool is_acceptance_refused_ = false;
@@ -135,6 +139,7 @@ class HistoryGuard {
   std::map<NodeId, PendingClaim> pending_claims_;  // The earliest of each node.
   std::map<NodeId, TimePoint> warning_times_;      // Of controllers with kUnknown.
   std::map<NodeId, bool> is_excluded_by_peer_;     // IsLogExcluded, for its last heartbeat.
+  std::vector<std::string> reported_cluster_ids_;  // Of each server's and gateway's accepted loss.
   bool is_reading_ = false;
   TimePoint last_read_time_ = kDistantPast;
 };

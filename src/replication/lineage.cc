@@ -88,6 +88,10 @@ bool IsAcceptedAsLost(const wire::AcceptedLoss& loss, uint64_t epoch, uint64_t v
   return epoch < loss.epoch() && version >= loss.first_version();
 }
 
+bool IsExcludedByLoss(const wire::Record& record, const wire::AcceptedLoss& loss) {
+  return IsAcceptedAsLost(loss, record.accepted_loss().epoch(), record.version());
+}
+
 Status MakeLostLogError(const wire::Record& head) {
   return MakeError(StatusCode::kDataLoss,
                    "this controller's log ends at a version {} that the cluster has given up as "

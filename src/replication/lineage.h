@@ -56,6 +56,11 @@ bool IsOfAnotherEpoch(const wire::Record& record, const wire::RecordId& id);
 // Whether what `epoch` committed at `version` came after the history that `loss` has kept.
 bool IsAcceptedAsLost(const wire::AcceptedLoss& loss, uint64_t epoch, uint64_t version);
 
+// Whether `record` has a version that `loss` gave up, but has copied neither it nor a later loss.
+// The record's own epoch proves nothing, because a restored register continues above that of
+// `loss`.
+bool IsExcludedByLoss(const wire::Record& record, const wire::AcceptedLoss& loss);
+
 // The error of a controller whose log, which ends with `head`, is not of the history that was kept.
 Status MakeLostLogError(const wire::Record& head);
 

@@ -75,6 +75,13 @@ HistoryRelation LineageChecker::CompareRecords(const wire::Record& own_record,
   return own_id ? CompareEpochIds(*own_id, start->id()) : HistoryRelation::kUnknown;
 }
 
+HistoryRelation LineageChecker::CompareDecision(const wire::Record& own_record,
+                                                const wire::Decision& decision) const {
+  return IsExcludedByLoss(own_record, decision.accepted_loss())
+             ? HistoryRelation::kDiverged
+             : CompareRecords(own_record, decision.record());
+}
+
 HistoryRelation LineageChecker::CompareHeartbeat(NodeId controller,
                                                  const wire::Heartbeat& heartbeat) {
   if (!heartbeat.has_head()) return HistoryRelation::kSame;

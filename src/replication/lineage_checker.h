@@ -28,6 +28,10 @@ class LineageChecker {
   HistoryRelation CompareRecord(const wire::Record& record) const;
   // `own_record` must be of the log's history.
   HistoryRelation CompareRecords(const wire::Record& own_record, const wire::Record& record) const;
+  // Like CompareRecords. The register may have an accepted loss that no record has copied yet,
+  // which gives kDiverged if it excludes `own_record`.
+  HistoryRelation CompareDecision(const wire::Record& own_record,
+                                  const wire::Decision& decision) const;
   // Compares the sender's head, and keeps the evidence for later comparisons and FillHeartbeat.
   HistoryRelation CompareHeartbeat(NodeId controller, const wire::Heartbeat& heartbeat);
   // Sets the ancestors.

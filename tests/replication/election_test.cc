@@ -31,6 +31,7 @@ class SingleControllerElectionTest : public testing::Test, public runtime::Conse
       wire::Heartbeat heartbeat;
       *heartbeat.mutable_hint() = election_.locator().MakeHint();
       election_.FillHeartbeat(heartbeat);
+      if (log_.head() != nullptr) *heartbeat.mutable_head() = *log_.head();
       peers_.ObserveHeartbeat(environment_.self(), heartbeat);
       election_.Advance();
       environment_.RunAllJobs();
@@ -75,6 +76,28 @@ TEST_F(SingleControllerElectionTest, RestoresARegisterThatIsBehindTheLog) {
   ASSERT_TRUE(decision.ParseFromString(value_.bytes));
   EXPECT_EQ(decision.record().version(), 7);
   EXPECT_GT(decision.epoch(), 3);
+}
+
+TEST_F(SingleControllerElectionTest, RestoresARegisterWhoseAcceptedLossExcludesTheMajority) {
+  wire::Decision decision;
+  decision.set_format_version(2);
+  decision.set_epoch(1'000'000);
+  decision.mutable_accepted_loss()->set_epoch(decision.epoch());
+  decision.mutable_accepted_loss()->set_first_version(7);
+  wire::Record record;
+  record.set_version(6);
+  record.set_arithmetic_version(model::kArithmeticVersion);
+  *decision.mutable_record() = record;
+  value_ = {1, decision.SerializeAsString()};
+  record.set_version(7);
+  log_.AddRecord(record);
+  RunFor(environment_.tuning().GetStatusTimeout(topology_));
+  EXPECT_EQ(value_.revision, 1);
+  RunFor(2s);
+  EXPECT_EQ(environment_.halt_error(), OkStatus());
+  ASSERT_TRUE(decision.ParseFromString(value_.bytes));
+  EXPECT_EQ(decision.record().version(), 7);
+  EXPECT_FALSE(decision.has_accepted_loss());
 }
 
 }  // namespace

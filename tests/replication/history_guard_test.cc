@@ -22,6 +22,14 @@ wire::Record MakeSuccessor(const wire::Record& previous, uint64_t epoch_id) {
   return record;
 }
 
+wire::AcceptedLoss MakeLossAfter(const wire::Record& record) {
+  wire::AcceptedLoss loss;
+  loss.set_epoch(1'000'000);
+  loss.set_cluster_id("accepted");
+  loss.set_first_version(record.version() + 1);
+  return loss;
+}
+
 class HistoryGuardTest : public testing::Test, public runtime::ConsensusRegister {
  protected:
   HistoryGuardTest() {
@@ -39,10 +47,11 @@ class HistoryGuardTest : public testing::Test, public runtime::ConsensusRegister
     guard_.Advance(/*has_recent_commit=*/false);
   }
 
-  void FinishRead(const wire::Record& record) {
+  void FinishRead(const wire::Record& record, const wire::AcceptedLoss& loss = {}) {
     ASSERT_TRUE(on_read_);
     wire::Decision decision;
     *decision.mutable_record() = record;
+    *decision.mutable_accepted_loss() = loss;
     std::exchange(on_read_, nullptr)(runtime::RegisterValue{1, decision.SerializeAsString()});
   }
 
@@ -162,6 +171,42 @@ TEST_F(HistoryGuardTest, NamesALostStateThatPrecedesTheLogByItsAttemptNumber) {
   EXPECT_FALSE(guard_.lost_commit());
 }
 
+TEST_F(HistoryGuardTest, AcceptedLossInTheRegisterAloneDoesNotHalt) {
+  const wire::Record next = MakeSuccessor(head_, 2);
+  log_.AddRecord(next);
+  guard_.CheckGateway(gateway_, MakeRecordId(MakeSuccessor(next, 3)));
+  AdvanceGuard(timeout_);
+  FinishRead(head_, MakeLossAfter(head_));
+  EXPECT_EQ(environment_.halt_error(), OkStatus());
+  EXPECT_EQ(guard_.accepted_loss().epoch(), 0);
+}
+
+TEST_F(HistoryGuardTest, RejectsAnAcceptedLossThatARestoredRegisterHasDropped) {
+  wire::Heartbeat heartbeat;
+  *heartbeat.mutable_head() = head_;
+  *heartbeat.mutable_accepted_loss() = MakeLossAfter(head_);
+  wire::Record next = MakeSuccessor(head_, 2);
+  next.set_epoch(heartbeat.accepted_loss().epoch() + 1001);
+  log_.AddRecord(next);
+  EXPECT_FALSE(guard_.CheckController(topology_.GetController(1), heartbeat));
+  EXPECT_EQ(guard_.accepted_loss().epoch(), 0);
+}
+
+TEST_F(HistoryGuardTest, HaltsForOneControllersAcceptedLossOnceMostOtherNodesReportIt) {
+  log_.AddRecord(MakeSuccessor(head_, 2));
+  wire::Heartbeat heartbeat;
+  *heartbeat.mutable_head() = head_;
+  *heartbeat.mutable_accepted_loss() = MakeLossAfter(head_);
+  wire::ServerStatus status;
+  *status.mutable_seen_record()->mutable_accepted_loss() = heartbeat.accepted_loss();
+  guard_.CheckGateway(gateway_, status.seen_record());
+  guard_.CheckController(topology_.GetController(1), heartbeat);
+  guard_.CheckServer(NodeId(0), status);
+  EXPECT_EQ(environment_.halt_error(), OkStatus());
+  guard_.CheckController(topology_.GetController(1), heartbeat);
+  EXPECT_TRUE(absl::IsDataLoss(environment_.halt_error()));
+}
+
 // A controller whose history continues `record` for `election_count` epochs.
 struct LaterController {
   LaterController(const runtime::Topology& topology, wire::Record record, int election_count)
@@ -224,6 +269,36 @@ TEST_F(HistoryGuardTest, AcceptsAMuchLaterHeadIfAnEarlierReleaseDroppedTheOwnEpo
   peer.InstallTable();
   EXPECT_EQ(peer.lineage.CompareRecord(head_), HistoryRelation::kSame);
   EXPECT_TRUE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+}
+
+// journal/bug-many-elections-hide-a-branch.md. Asserts the violation; invert it with the fix.
+TEST_F(HistoryGuardTest, KnownIssueLostReportPassesAfterTheFullLineageDropsItsEpoch) {
+  const wire::Record kept_record = MakeSuccessor(head_, 2);
+  const LaterController present(topology_, kept_record, kMaxFullLineageSize);
+  log_.InstallAppliedBatchTable(present.table.MakeSnapshot());
+  log_.AddRecord(*present.log.head());
+  wire::ServerStatus status;
+  *status.mutable_seen_record() = MakeRecordId(MakeSuccessor(head_, 99));
+  EXPECT_TRUE(guard_.CheckGateway(gateway_, status.seen_record()));
+  EXPECT_TRUE(guard_.CheckServer(NodeId(0), status));
+  EXPECT_FALSE(guard_.lost_commit());
+
+  // The full lineage still has the epoch of the next version.
+  EXPECT_FALSE(guard_.CheckGateway(gateway_, MakeRecordId(MakeSuccessor(kept_record, 99))));
+}
+
+// journal/bug-many-elections-hide-a-branch.md. Asserts the violation; invert it with the fix.
+TEST_F(HistoryGuardTest, KnownIssueLostHeadPassesIfAnEarlierReleaseDroppedItsEpoch) {
+  wire::Record lost_record = MakeSuccessor({}, 99);
+  ASSERT_TRUE(HaveDiverged(head_, lost_record));
+  // An earlier release kept no full lineage during these elections.
+  for (int index = 0; index < kMaxLineageSize; ++index) {
+    lost_record = MakeSuccessor(lost_record, 2 + index);
+  }
+  LaterController peer(topology_, lost_record, 1);
+  peer.InstallTable();
+  EXPECT_TRUE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+  EXPECT_FALSE(guard_.lost_commit());
 }
 
 TEST_F(HistoryGuardTest, AcceptedLossProvesThatAMuchLaterRecordHasDiverged) {

@@ -231,6 +231,19 @@ class LostCommitsTest : public testing::TestWithParam<int>, public Observer {
     return follower;
   }
 
+  // Restarts the controllers with a register of the lost history. Returns the controller with that
+  // history's log, whose messages are dropped for `cut_duration`.
+  NodeId SeedRegisterFromLongHistory(Duration cut_duration) {
+    const ControllerBackup lost_history = ForkFromLongHistory();
+    for (const NodeId node : topology_.ListControllers()) {
+      cluster_.Kill(node, Crash::kProcess, 200ms);
+    }
+    const NodeId witness = RestoreFollower(lost_history);
+    cluster_.consensus().RestoreValue(lost_history.value);
+    cluster_.network().AddCut({witness}, ListNodesExcept(witness), CutKind::kReset, cut_duration);
+    return witness;
+  }
+
   // Neither the register nor the log of a controller other than `witness` may take the lost head.
   void ExpectStopInPresentHistory(NodeId witness) {
     uint64_t max_head_version = 0;
@@ -380,12 +393,15 @@ TEST_P(LostCommitsTest, LateControllerIsManyElectionsAhead) {
 }
 
 TEST_P(LostCommitsTest, LateControllerIsManyElectionsAheadAndSeedsTheRegister) {
-  const ControllerBackup lost_history = ForkFromLongHistory();
-  for (const NodeId node : topology_.ListControllers()) cluster_.Kill(node, Crash::kProcess, 200ms);
-  const NodeId witness = RestoreFollower(lost_history);
-  cluster_.consensus().RestoreValue(lost_history.value);
-  // The others read the register before they get a heartbeat of the lost history.
-  cluster_.network().AddCut({witness}, ListNodesExcept(witness), CutKind::kReset, 1s);
+  ExpectStopInPresentHistory(SeedRegisterFromLongHistory(1s));
+}
+
+// journal/bug-many-elections-hide-a-branch.md. Asserts the violation; invert it with the fix.
+TEST_P(LostCommitsTest, KnownIssueMajorityWaitsForTheControllerThatSeededTheRegister) {
+  const NodeId witness = SeedRegisterFromLongHistory(20s);
+  write_count_ = 0;
+  scheduler_.RunFor(19s);
+  EXPECT_EQ(write_count_, 0);
   ExpectStopInPresentHistory(witness);
 }
 

@@ -136,10 +136,10 @@ def wait_for_loss_message(cluster):
     return wait_until(get_loss_message, "the status reports the loss")
 
 
-def accept_loss(cluster):
+def accept_loss(cluster, names=None):
     """Follows steps 1 and 2 of "To accept the loss" in docs/operations.md."""
     old_id = re.search(r"--accept-lost-commits (\w+)", wait_for_loss_message(cluster))[1]
-    names = cluster.list_names("controller")
+    names = names or cluster.list_names("controller")
     cluster.kill_nodes(*names)
     cluster.controller_options["accept_lost_commits"] = old_id
     cluster.start_nodes(*names)
@@ -353,6 +353,13 @@ def test_new_gateway_gives_no_client_the_id_from_before_an_acceptance(create_sce
         send_batch(client, 4)
 
 
+def wait_for_new_generation(cluster, name="controller-0"):
+    wait_until(
+        lambda: "etcd: voting" in cluster.get_log_file(name).read_text(),
+        "a new generation of etcd starts",
+    )
+
+
 def lose_two_controllers(create_scenario, cold_start_count=0):
     """Returns a cluster that runs on an old controller-2 and an empty controller-1."""
     cluster, _ = start_and_copy_controllers(create_scenario)
@@ -367,10 +374,7 @@ def lose_two_controllers(create_scenario, cold_start_count=0):
         cluster.kill_nodes("controller-0", "controller-1")
         cluster.controller_options["accept_bare_majority"] = True
         cluster.start_nodes("controller-0", "controller-1")
-        wait_until(
-            lambda: "etcd: voting" in cluster.get_log_file("controller-0").read_text(),
-            "a new generation of etcd starts",
-        )
+        wait_for_new_generation(cluster)
     cluster.kill_nodes("controller-0", "controller-1")
     cluster.wipe_disk("controller-1")
     cluster.controller_options["accept_bare_majority"] = True
@@ -441,6 +445,107 @@ def test_acceptance_in_a_lost_history_does_not_halt_the_present_majority(
     for name in ("controller-1", "controller-2"):
         cluster.wait_for_log_line("it follows the acceptance of cluster id", name)
     check_acceptance_keeps_the_present_history(cluster)
+
+
+class LostHistoryKeptError(Exception):
+    pass
+
+
+NEEDS_SERVER_REPORTS = pytest.mark.xfail(
+    strict=True, raises=LostHistoryKeptError, reason="a copied head counts like a controller's own"
+)
+
+
+@pytest.mark.parametrize("has_servers", [True, pytest.param(False, marks=NEEDS_SERVER_REPORTS)])
+def test_empty_controller_does_not_complete_a_majority_for_a_lost_history(
+    create_scenario, has_servers
+):
+    cluster = lose_two_controllers(create_scenario)
+    cluster.start_nodes("controller-1", "controller-2")
+    accept_loss(cluster, ["controller-1", "controller-2"])
+    cluster.get_gateway().train_batch(make_batch(7, ROWS_PER_BATCH))
+    cluster.kill_nodes("controller-1", "controller-2")
+    if not has_servers:
+        cluster.kill_nodes(*cluster.list_names("server"))
+    cluster.wipe_disk("controller-1")
+    del cluster.controller_options["accept_lost_commits"]
+    lost_names = ["controller-0", "controller-1"]
+    cluster.start_nodes(*lost_names)
+    wait_for_loss_message(cluster)
+
+    cluster.start_nodes("controller-2")
+    if not has_servers:
+        wait_for_new_generation(cluster, "controller-2")
+        accept_loss(cluster, lost_names)
+    cluster.wait_for_log_line("start it with an empty one")
+    if cluster.count_log_lines("start it with an empty one", "controller-2"):
+        raise LostHistoryKeptError
+    for name in lost_names:
+        cluster.wait_for_log_line("start it with an empty one", name)
+        cluster.kill_nodes(name)
+        cluster.wipe_disk(name)
+    cluster.start_nodes(*lost_names)
+    cluster.wait_until_healthy()
+    with open_client(cluster) as client:
+        assert client.get_applied_sequences("ledger") == [range(1), range(7, 8)]
+
+
+def accept_loss_without_a_commit(cluster, names):
+    """Runs the stopped cluster's controllers `names` without servers, and stops them again."""
+    old_id = cluster.read_config()["cluster_id"]
+    cluster.controller_options["accept_lost_commits"] = old_id
+    cluster.start_nodes(*names, *cluster.list_names("gateway"))
+    wait_for_new_id(cluster, old_id)
+    cluster.stop()
+    del cluster.controller_options["accept_lost_commits"]
+
+
+def test_seeded_acceptance_without_a_record_does_not_halt_the_present_majority(create_scenario):
+    cluster, copies = start_and_copy_controllers(create_scenario)
+    cluster.stop()
+    for name, path in copies.items():
+        shutil.rmtree(path)
+        command = ["cp", "-a", "--sparse=always", cluster.get_data_directory(name), path]
+        subprocess.run(command, check=True)
+    accept_loss_without_a_commit(cluster, copies)
+    # Cold starts give this history a later generation of etcd than the present one gets.
+    for _ in range(3):
+        cluster.start_nodes(*copies)
+        wait_for_new_generation(cluster)
+        cluster.stop()
+    lost_copy = cluster.get_data_directory("controller-0").rename(
+        copies["controller-0"].with_name("lost-history")
+    )
+    cluster.get_data_directory("controller-0").mkdir()
+    for name in cluster.list_names("gateway"):
+        cluster.wipe_disk(name)
+    restore_controllers(cluster, copies)
+    cluster.start()
+    train_batches(cluster, 3)
+    expected_state = cluster.get_gateway().get_model_state()
+
+    cluster.kill_nodes(*copies)
+    cluster.restore_disk("controller-0", lost_copy)
+    cluster.start_nodes(*copies)
+    cluster.wait_for_log_line("etcd has lost data")
+    cluster.wait_until_healthy()
+    assert cluster.get_gateway().get_model_state() == expected_state
+    assert get_cluster_id(cluster) == cluster.read_config()["cluster_id"]
+
+
+def test_commits_that_return_in_a_cold_start_after_an_acceptance_halt_no_controller(
+    create_scenario,
+):
+    cluster = lose_two_controllers(create_scenario)
+    cluster.stop()
+    accept_loss_without_a_commit(cluster, ["controller-1", "controller-2"])
+    # controller-1 gets the returning head before it can read the acceptance from etcd.
+    cluster.start_nodes(*(cluster.nodes.keys() - {"controller-2"}))
+    wait_for_loss_message(cluster)
+    cluster.start_nodes("controller-2")
+    accept_loss(cluster)
+    cluster.wait_until_healthy()
+    assert cluster.get_gateway().get_status()["applied_rows"] == 4 * ROWS_PER_BATCH
 
 
 def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_path):
