@@ -18,3 +18,7 @@ Found by a model testing the operator's runbooks, as two regressions of [a fix](
 
 If half of the servers and gateways are down or empty too, the copied head still completes a majority, and an acceptance keeps the lost history.
 The controllers then have the same evidence as in the earlier bug. `test_empty_controller_does_not_complete_a_majority_for_a_lost_history[False]` shows it.
+
+A returning controller with a stored stop that reaches the gateways, but no other controller, still does not exit. Until it is stopped or a link works,
+gateways refuse requests after each of its replies: 14 of 110 scores in one run. `KnownIssueOneControllersStopOverridesTheMajority` shows the cause.
+Ignoring a minority's stop was rejected on paper, because the reply does not tell an outdated stop from one that has yet to spread.

@@ -24,4 +24,4 @@ In each case, the nodes have the same evidence as in a case without a fork. The 
 |---|---|---|
 | Epochs that an earlier release has dropped count as the same history. | Their ids are on no disk. Refusing them would also refuse every lagging controller of the same history. | `KnownIssueLostHeadPassesIfAnEarlierReleaseDroppedItsEpoch` |
 | So does the report of a server or gateway that has missed 10,000 elections. | The full lineage is bounded. A stop would let any node with an old disk stop a cluster that has lost nothing. | `KnownIssueLostReportPassesAfterTheFullLineageDropsItsEpoch` |
-| A lost history that is 16 elections ahead seeds etcd before any acceptance, and its controller is removed before it has sent a heartbeat. The others wait, with their logs intact, until it returns. | Their disks may only be old, and then restoring the register would fork the history. | `KnownIssueMajorityWaitsForTheControllerThatSeededTheRegister` |
+| A lost history that is 16 elections ahead seeds etcd, neither history has a later acceptance than the other, and no controller of the lost one has sent a heartbeat since the others started. They wait, with their logs intact, until one does. [Emptying its disks](bug-remedy-leaves-incomparable-register.md) leads here too. | Their disks may only be old, and then restoring the register would fork the history. | `KnownIssueMajorityWaitsForTheControllerThatSeededTheRegister` |

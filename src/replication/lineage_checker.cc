@@ -28,9 +28,8 @@ const Lineage* FindFullLineage(const LogReplica& log, uint64_t version) {
 }  // namespace
 
 const wire::EpochStart* LineageChecker::FindEpochStartInLog(uint64_t version) const {
-  const wire::Record* record = log_.FindRecord(Version(version));
   const wire::EpochStart* start =
-      FindEpochStart(record != nullptr ? *record : *log_.head(), version);
+      FindEpochStart(*log_.FindRecordAtOrAfter(Version(version)), version);
   const Lineage* lineage = FindFullLineage(log_, version);
   return start != nullptr || lineage == nullptr ? start : FindEpochStart(*lineage, version);
 }

@@ -89,6 +89,11 @@ const wire::Record* LogReplica::FindRecord(Version version) const {
   return found == records_.end() ? nullptr : &found->second.record;
 }
 
+const wire::Record* LogReplica::FindRecordAtOrAfter(Version version) const {
+  const auto found = records_.lower_bound(version);
+  return found == records_.end() ? nullptr : &found->second.record;
+}
+
 std::optional<uint64_t> LogReplica::FindHash(Version version) const {
   const auto found = records_.find(version);
   return found == records_.end() ? std::nullopt : std::optional(found->second.hash);

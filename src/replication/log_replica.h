@@ -36,6 +36,7 @@ class LogReplica {
   // The newest known record, or nullptr.
   const wire::Record* head() const;
   const wire::Record* FindRecord(Version version) const;
+  const wire::Record* FindRecordAtOrAfter(Version version) const;
   const wire::Segment* FindSegmentHeader(runtime::SegmentKey key) const;
   bool IsSegmentDurable(runtime::SegmentKey key) const;
   std::optional<uint64_t> FindHash(Version version) const;

@@ -254,6 +254,14 @@ TEST_F(HistoryGuardTest, AcceptsAMuchLaterHeadOnlyIfItsAncestorIsTheOwnHead) {
   EXPECT_EQ(lineage_.CompareRecords(head_, *peer.log.head()), HistoryRelation::kUnknown);
 }
 
+TEST_F(HistoryGuardTest, ComparesAHeadThatTheLaterLogLacksByItsNextRecord) {
+  LaterController peer(topology_, head_, 2 * kMaxLineageSize);
+  peer.log.AddRecord(*LaterController(topology_, head_, 1).log.head());
+  EXPECT_EQ(peer.lineage.CompareRecord(head_), HistoryRelation::kSame);
+  EXPECT_EQ(peer.lineage.CompareRecord(MakeSuccessor({}, 99)), HistoryRelation::kDiverged);
+  EXPECT_TRUE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+}
+
 TEST_F(HistoryGuardTest, RefusesAHeadBeyondTheFullLineageWithoutStopping) {
   LaterController peer(topology_, head_, kMaxFullLineageSize);
   peer.InstallTable();

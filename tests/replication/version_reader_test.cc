@@ -60,6 +60,19 @@ TEST_F(VersionReaderTest, NeedsAMajorityOfDistinctControllers) {
   EXPECT_EQ(current().version, Version(5));
 }
 
+// journal/bug-empty-controller-completes-lost-majority.md. Invert it with the fix.
+TEST_F(VersionReaderTest, KnownIssueOneControllersStopOverridesTheMajority) {
+  const Read read = SendRead();
+  Reply(read.message, 0, 5, 0ms);
+  Reply(read.message, 1, 5, 0ms);
+  ASSERT_TRUE(reader_.IsComplete(read.read_id));
+  wire::VersionReply reply;
+  *reply.mutable_timestamp() = read.message.timestamp();
+  reply.set_history_error("the controllers have lost commits");
+  reader_.HandleReply(topology_.GetController(2), reply);
+  EXPECT_FALSE(reader_.history_status().ok());
+}
+
 TEST_F(VersionReaderTest, RepliesToAnEarlierReadDoNotCompleteALaterOne) {
   const Read earlier = SendRead();
   const Read later = SendRead();
