@@ -89,3 +89,9 @@ def test_spreadsheet_error_value_is_no_comment(tmp_path, error_value):
     path.write_text(f"source,target,weight\n1,3,0.5\n{error_value},3,0.25\n")
     if import_layer_sizes(path):
         raise NetworkMisreadError
+
+
+def test_spreadsheet_error_values_are_no_header(tmp_path):
+    path = tmp_path / "edges.csv"
+    path.write_text("#N/A,#N/A,#N/A\n1,3,0.5\n")
+    assert "line 1" in get_error_output("import", path, output=tmp_path / "network")

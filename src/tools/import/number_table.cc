@@ -130,15 +130,18 @@ std::optional<float> ParseValue(std::string_view cell) {
   return std::abs(value) <= model::kMaxParameter ? std::optional<float>(value) : std::nullopt;
 }
 
-// A spreadsheet's error values, such as #N/A and #REF!, are invalid cells and not comments.
-bool IsComment(std::string_view first_cell) {
+// A spreadsheet's error values, such as #N/A and #REF!, are invalid cells, not comments or names.
+bool IsErrorValue(std::string_view cell) {
   constexpr auto kErrorValues = std::to_array<std::string_view>(
       {"#N/A",      "#REF!",     "#VALUE!", "#DIV/0!",       "#NUM!",   "#NAME?",
        "#NULL!",    "#SPILL!",   "#CALC!",  "#ERROR!",       "#FIELD!", "#BLOCKED!",
        "#CONNECT!", "#UNKNOWN!", "#BUSY!",  "#GETTING_DATA", "#NV",     "#N/D",
        "#N/B",      "#WERT!",    "#BEZUG!", "#ZAHL!"});
-  return (first_cell.starts_with('#') || first_cell.starts_with('%')) &&
-         std::ranges::count(kErrorValues, first_cell) == 0;
+  return std::ranges::count(kErrorValues, cell) > 0;
+}
+
+bool IsComment(std::string_view first_cell) {
+  return (first_cell.starts_with('#') || first_cell.starts_with('%')) && !IsErrorValue(first_cell);
 }
 
 // If `delimiter` is a space, a tab separates cells too.
@@ -190,8 +193,9 @@ class TableParser {
     }
     if (std::exchange(is_at_first_row_, false)) {
       if (is_matrix_) return ParseShape();
-      if (std::ranges::none_of(cells_,
-                               [](auto cell) { return ParseCell<double>(cell).has_value(); })) {
+      if (std::ranges::none_of(cells_, [](auto cell) {
+            return ParseCell<double>(cell).has_value() || IsErrorValue(cell);
+          })) {
         ASSIGN_OR_RETURN(header_, ParseTableHeader(line, columns_));
         has_header_line_ = true;
         return HasIgnoredColumns() ? SelectDelimiter(line) : OkStatus();
