@@ -15,3 +15,6 @@
 
 **Open.** If `canonical_categories` is edited too, the grown file is still learned again. Searching for every model would cost all users that time.
 A JSON copy has lost any other UTC offset and any microseconds, so it cannot reproduce the hash. That is the last test's expected failure.
+
+Also `python-and-postgres-milliseconds-relearn-release-file`, fixed in the same way and with the same test: the list lacked ` 08:00:01.120000`, `T08:00:01.120000+00:00`,
+`T08:00:01.120+00:00` and ` 08:00:01.12+00`.

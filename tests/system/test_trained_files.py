@@ -245,6 +245,18 @@ def test_a_column_that_the_releases_did_not_match_hides_no_file(start_cluster, t
         pytest.param(
             "2671ff88f9b88a7d0fa38d8a6fc78d25", "65b1195a3f4d7fe7", 10, id=".010000+00:00"
         ),
+        pytest.param(
+            "5cfd150b5ec8a29a9f0411aa3bc8c959", "6e055015c7866332", 10, id="08:00:01.010000"
+        ),
+        pytest.param(
+            "e1549af0e822b27ce8363c9f140d69c1", "acc18ea45b7e746b", 10, id="T08:00:01.010000+00:00"
+        ),
+        pytest.param(
+            "ca4cceb90b4e85afbca49aa41e469703", "611836c920748968", 10, id="T08:00:01.010+00:00"
+        ),
+        pytest.param(
+            "9816afb9a7e98ed96a226c900ef01aa2", "502e94e61bdeb38b", 10, id="08:00:01.01+00"
+        ),
         pytest.param("0b47b2c4fcb1eb20752ac163e9d15c45", "0294c817d0c923b1", 0, id="+00:00"),
         pytest.param("0dc4b502311d2d07a7746a05b7904804", "692dedb68e641389", 0, id="time and date"),
         pytest.param(

@@ -43,7 +43,11 @@ constexpr auto kTimeSpellings = std::to_array<Spelling>({{},
                                                          {"%Y-%m-%d %H:%M:%S+00:00"},
                                                          {"%Y-%m-%d %H:%M:%E3S+00:00"},
                                                          {"%Y-%m-%d %H:%M:%E6S+00:00"},
-                                                         {"%Y-%m-%dT%H:%M:%S+00:00"}});
+                                                         {"%Y-%m-%dT%H:%M:%S+00:00"},
+                                                         {"%Y-%m-%d %H:%M:%E6S"},
+                                                         {"%Y-%m-%dT%H:%M:%E6S+00:00"},
+                                                         {"%Y-%m-%dT%H:%M:%E3S+00:00"},
+                                                         {"%Y-%m-%d %H:%M:%E*S+00"}});
 constexpr auto kBooleanSpellings = std::to_array<Spelling>(
     {{}, {"", "True", "False"}, {"", "true", "false"}, {"", "TRUE", "FALSE"}});
 
@@ -98,6 +102,7 @@ Status ReadRespelledRow(RowSpool& spool, uint64_t row_index, const Spelling& spe
       text = absl::FormatTime(is_date ? "%Y-%m-%d" : std::string(spelling.time_format),
                               absl::FromUnixMillis(*time), absl::UTCTimeZone());
       absl::StrReplaceAll({{".000000+", "+"}}, &text);  // As pandas does in a zoned column.
+      if (text.ends_with(".000000")) text.resize(text.rfind('.'));  // As Python's str does.
     }
   }
   return OkStatus();
