@@ -21,7 +21,7 @@ The releases stored no such keys, which is the expected failure of `test_a_store
 
 **Two faults of the first version,** found by a model testing it. Its keys covered single rows, so it refused new files without ids after a field was added (that last test), and files whose
 only id column was a second time (`test_a_copy_of_periodic_times_is_no_id`). Keys now cover 8 rows and skip periodic times, so reordered rows are no longer found.
-That version also skipped the check for `remainder:` ids (`test_a_remainder_with_a_recomputed_field_is_refused`). The unsent rows of an interrupted run are still not checked again.
+That version also skipped the check for `remainder:` ids (`test_a_remainder_with_a_recomputed_field_is_refused`).
 The second version hashed pandas' index (`test_a_pandas_index_hides_no_window_after_an_edit`).
 
 **Failed attempts,** with the first version. Each passed its expected failure, and refused files whose rows were all new.

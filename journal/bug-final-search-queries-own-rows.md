@@ -9,3 +9,6 @@
 **Test.** `NewFileWithIdsQueriesUnderThreeKeysPerRow` had 8 keys for each row before.
 
 **Cost.** A row whose fields another part has takes one more queried key.
+
+Also `final-search-slow-with-recurring-fields`, which is open: with only categorical fields, a second file of 200,000 rows was searched for 19 to 26 s
+after its last batch, on a busy machine. No fix was tried. `KnownIssueFileWithRecurringFieldsQueriesManyKeysPerRow` shows it.

@@ -80,9 +80,9 @@ class Election {
   void WriteWithoutClaim(const wire::Record* record, Epoch epoch);
   void RestoreRegister(const wire::Decision& decision);
   void HandleDivergedRegister(const wire::Decision& decision);
-  // Logs `reason`, and delays the next call of the register.
   // Returns whether the diverged `decision` must stay in the register for now.
   bool DeferRestoration(const wire::Decision& decision);
+  // Logs `reason`, and delays the next call of the register.
   void RejectRegisterValue(const wire::Decision& decision, std::string_view reason);
   // Returns whether it has started a write.
   bool AcceptLossIfRequested(const wire::Record* record);

@@ -1,10 +1,14 @@
 """`neurocut train` does not relearn a row after its fields, or their values, have changed."""
 
+import json
 import random
 import re
 
 import pytest
-from harness.tables import RowsLearnedTwiceError, check_row_count, make_table
+from harness.duplicator import Duplicator
+from harness.gateway import Response
+from harness.processes import run_neurocut
+from harness.tables import RowsLearnedTwiceError, check_row_count, make_table, write_table
 from harness.workload import PAYMENT_MODEL
 from test_train_once import Trainer
 from test_value_spellings import ValueMisreadError
@@ -12,6 +16,7 @@ from test_value_spellings import ValueMisreadError
 ROWS = [
     row | {"time": 1_711_944_000 + 7 * index} for index, row in enumerate(make_table("rows", 3000))
 ]
+UNTIMED_ROWS = [row | {"time": ""} for row in ROWS]
 KNOWN_ISSUE = pytest.mark.xfail(
     strict=True, raises=RowsLearnedTwiceError, reason="too few keys omit the fields"
 )
@@ -118,19 +123,49 @@ def test_serial_ids_with_a_recomputed_field_are_learned_once(trainer, email_coun
     check_row_count(trainer.count_applied_rows(), len(rows))
 
 
-def test_a_refusal_lists_no_rows_with_a_recomputed_field_as_new(trainer):
+def test_a_list_of_new_lines_warns_of_rows_with_a_recomputed_field(trainer):
     trainer.train_rows(ROWS[:2500])
     rows = [row | {"amount": row["amount"] + index % 2} for index, row in enumerate(ROWS)]
-    assert "cannot list them" in trainer.get_refusal_of_rows(rows[500:])
+    refusal = trainer.get_refusal_of_rows(rows[500:])
+    assert re.search("train lines .* may include trained rows: .* other values in a field", refusal)
 
 
 @KNOWN_ISSUE
-def test_a_filtered_extract_is_learned_once_after_an_edit(trainer, start_cluster, tmp_path):
-    trainer.train_rows(ROWS[::2])
+def test_the_advised_lines_with_a_recomputed_field_are_learned_once(trainer):
+    trainer.train_rows(ROWS[:2500])
+    rows = ROWS[500:2400] + [row | {"amount": row["amount"] + 1} for row in ROWS[2400:]]
+    advice = re.search(r"train lines (\d+) to (\d+) as", trainer.get_refusal_of_rows(rows))
+    trainer.train_rows(rows[int(advice[1]) - 2 : int(advice[2]) - 1], check=False)
+    check_row_count(trainer.count_applied_rows(), len(ROWS))
+
+
+def test_the_refusal_of_a_recomputed_field_also_names_undone_lines(trainer):
+    trainer.train_rows(ROWS[:2000])
+    version = re.search(r"\d+", trainer.cluster.run_client("snapshot", "create").stdout)[0]
+    trainer.train_rows(ROWS)
+    trainer.cluster.run_client("rollback", to_version=version)
+    changed_rows = [row | {"amount": row["amount"] + 1} for row in ROWS[500:1500]]
+    assert "rollback" in trainer.get_refusal_of_rows(ROWS[:500] + changed_rows + ROWS[1500:])
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize(
+    ("old_rows", "new_rows"),
+    [
+        (ROWS[::2], ROWS),
+        (make_sales(0, 3, has_ids=False), make_sales(0, 3, has_ids=False)),
+        (UNTIMED_ROWS, [row | {"country": "KE"} for row in UNTIMED_ROWS]),
+    ],
+    ids=["filtered extract", "few distinct rows", "added column"],
+)
+def test_rows_without_sampled_keys_are_learned_once_after_an_edit(
+    trainer, start_cluster, tmp_path, old_rows, new_rows
+):
+    trainer.train_rows(old_rows)
     model = export_edited_model(trainer.cluster, tmp_path / "export", '"terminal"', '"country"')
     trainer.cluster = start_cluster(model=model, servers=1)
-    trainer.train_rows(ROWS, check=False)
-    check_row_count(trainer.count_applied_rows(), len(ROWS))
+    trainer.train_rows(new_rows, check=False)
+    check_row_count(trainer.count_applied_rows(), len(new_rows))
 
 
 class NewFileRefusedError(Exception):
@@ -153,6 +188,23 @@ def test_new_events_with_recurring_ids_and_timestamps_are_applied(trainer, offse
         if "ids and timestamps of trained rows" in result.stderr:
             raise NewFileRefusedError
         assert result.returncode == 0, result.stderr
+
+
+def test_a_resumed_run_does_not_relearn_rows_with_a_recomputed_field(trainer, tmp_path):
+    def send_first_batch_only(body):
+        sequence = json.loads(body).get("sequence")
+        if sequence in (None, 0):
+            path = "/v1/row-keys" if sequence is None else "/v1/train"
+            return trainer.cluster.get_gateway().send_request(path, body)
+        return Response(403, '{"error":{"code":"forbidden","message":""}}')
+
+    path = write_table(tmp_path / "interrupted.csv", ROWS)
+    with Duplicator(trainer.cluster) as proxy:
+        proxy.send_batch = send_first_batch_only
+        run_neurocut("train", path, label="fraud", url=proxy.url, check=False)
+    assert trainer.count_applied_rows() == 100
+    trainer.train_rows([row | {"amount": row["amount"] + 1} for row in ROWS[1000:]])
+    assert "did not send lines 102 to 3001. Of those" in trainer.get_refusal(path)
 
 
 def test_a_remainder_with_a_recomputed_field_is_refused(trainer):

@@ -105,6 +105,7 @@ class Trainer {
                                  fmt::format("{}. Among the applied rows", GetMessage(refusal))));
       return refusal;
     }
+    if (compares_row_keys) RETURN_IF_ERROR(CheckUnsentSampledRows());
     for (int conflict_count = 0; known_.GetEndRowIndex() < spool_.row_count();) {
       RETURN_IF_ERROR(CheckKnownParts(spool_, known_));
       ASSIGN_OR_RETURN(const bool is_sent, SendNextPart());
@@ -130,6 +131,15 @@ class Trainer {
     RETURN_IF_ERROR(status);
     summary_.producer_id = known_.name.value_or(known_.parts.back().producer_id);
     return std::move(summary_);
+  }
+
+  // Most refusals of Run list rows with a changed field as new. Adds a warning if there are some.
+  Status AppendChangedRowWarning(const Status& error) {
+    if (!absl::IsAlreadyExists(error) || has_reported_changed_rows_) return error;
+    const Status status = CheckSampledRows(client_, spool_, {0, spool_.row_count()});
+    if (!absl::IsAlreadyExists(status)) return error;
+    return MakeError(error.code(), "{}. But any listed lines may include trained rows: {}",
+                     GetMessage(error), GetMessage(status));
   }
 
  private:
@@ -319,6 +329,19 @@ class Trainer {
     return true;
   }
 
+  Status CheckUnsentSampledRows() {
+    const std::vector<RowInterval> unsent_rows =
+        SubtractIntervals(ListUnsentRows(), {{known_.GetEndRowIndex(), spool_.row_count()}});
+    if (unsent_rows.empty()) return OkStatus();
+    // The applied rows between them have their own fields, and so never count as changed.
+    const Status status =
+        CheckSampledRows(client_, spool_, {unsent_rows.front().begin, unsent_rows.back().end});
+    if (status.ok()) return OkStatus();
+    has_reported_changed_rows_ = true;
+    ASSIGN_OR_RETURN(const std::string lines, spool_.FormatLines(unsent_rows));
+    return AddContext(status, fmt::format("an interrupted run did not send {}. Of those", lines));
+  }
+
   Status CheckRowsAreNew() {
     std::vector<Overlap> overlaps;
     RowMatches matches;
@@ -339,13 +362,12 @@ class Trainer {
     std::erase_if(overlaps, [this](const Overlap& overlap) {
       return overlap.producer_id == known_.unused_producer_id;
     });
-    Status status;
-    // This comes first, because the other refusals list rows with a changed field as new.
-    if (!known_.name || IsRemainder(known_)) {
-      status = CheckSampledRows(client_, spool_, {known_.GetEndRowIndex(), spool_.row_count()});
-    }
-    if (status.ok()) status = CheckOverlaps(client_, spool_, known_, std::move(overlaps), matches);
+    Status status = CheckOverlaps(client_, spool_, known_, std::move(overlaps), matches);
     if (status.ok()) status = CheckAmbiguousRows(spool_, known_, ListUnsentRows(), matches);
+    if (status.ok() && (!known_.name || IsRemainder(known_))) {
+      status = CheckSampledRows(client_, spool_, {known_.GetEndRowIndex(), spool_.row_count()});
+      has_reported_changed_rows_ = !status.ok();
+    }
     has_overlap_ = absl::IsAlreadyExists(status);
     return status;
   }
@@ -386,6 +408,7 @@ class Trainer {
   uint64_t initial_end_row_index_ = 0;  // Of known_, before this run's first batch.
   size_t sent_part_count_ = 0;          // The first ones of known_.parts.
   bool has_overlap_ = false;
+  bool has_reported_changed_rows_ = false;
 };
 
 StatusOr<RowSpool> ReadValidRows(RequestRowReader& reader, const TrainFileOptions& options) {
@@ -425,6 +448,7 @@ StatusOr<TrainSummary> TrainFile(BlockingClient& client, const ModelDescription&
     StatusOr<TrainSummary> summary = trainer.Run();
     if (!trainer.has_overlap() || read_count == kMaxReadCount ||
         GetInputSize(options.path) <= input_size) {
+      if (!summary.ok()) return trainer.AppendChangedRowWarning(summary.status());
       return summary;
     }
     options.on_note("Reading the file again, because it has grown and another run has its rows");

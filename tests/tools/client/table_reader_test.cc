@@ -211,5 +211,13 @@ TEST_F(TableReaderTest, ErrorsNameTheCauseAndTheLine) {
               api::IsError(StatusCode::kInvalidArgument, "also a field"));
 }
 
+TEST_F(TableReaderTest, QuotedCellMayHaveLinesThatLookLikeRows) {
+  options.label_column = "fraud";
+  for (const char* text : {"amount,memo,fraud\n1,\"12, Main St\nNairobi, 00100\",0\n",
+                           "amount,memo,fraud\n1,\"1,2,3\n4,5,6\",0\n"}) {
+    EXPECT_EQ(ReadTable(text).status(), OkStatus()) << text;
+  }
+}
+
 }  // namespace
 }  // namespace neurocut::tools

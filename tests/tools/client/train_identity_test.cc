@@ -729,6 +729,20 @@ TEST_F(TrainIdentityTest, NewFileWithIdsQueriesUnderThreeKeysPerRow) {
   EXPECT_LT(service.GetQueriedKeyCount(), 3 * kRowCount);
 }
 
+// Open bug: journal/bug-final-search-queries-own-rows.md. Invert the test once it is fixed.
+TEST_F(TrainIdentityTest, KnownIssueFileWithRecurringFieldsQueriesManyKeysPerRow) {
+  constexpr uint64_t kRowCount = 1000;
+  for (const uint64_t seed : {1, 2}) {
+    std::string text = fmt::format("receipt,{}", kHeader);
+    for (uint64_t index = 0; index < kRowCount; ++index) {
+      text += fmt::format("r{}-{},{}", seed, index,
+                          FormatMoreRows(1, HashBytes(fmt::to_string(index), seed) % 300));
+    }
+    ASSERT_EQ(TrainText(text).status(), OkStatus());
+  }
+  EXPECT_GT(service.GetQueriedKeyCount(), 2 * (3 * kRowCount));
+}
+
 TEST_F(TrainIdentityTest, AppendedRowsDoNotLowerTheLimitsForAnEarlierPart) {
   ASSERT_TRUE(TrainText(FormatRows(1000)).ok());
   const std::string text = FormatRows(0) + FormatReversedRows(100, 0);
