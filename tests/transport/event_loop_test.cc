@@ -152,13 +152,16 @@ TEST_P(TlsLinkTest, DeliversMessageAboveFrameLimit) {
   std::vector<std::string> payloads = {"before", "", "after"};
   payloads[1].resize(kPayloadBytes, 'x');
   const uint64_t expected_hash = HashBytes(payloads[1]);
-  sender.Send(1, std::move(payloads));
   sender.Start();
   receiver.Start();
-  const TestNode::Events events = receiver.WaitForEvents(3);
-  ASSERT_EQ(events.payloads.size(), 3);
-  EXPECT_EQ(HashBytes(events.payloads[1]), expected_hash);
-  EXPECT_TRUE(events.payloads[2] == "after");
+  // The link opens first, because copying the payload can block the loop beyond kHandshakeTimeout.
+  sender.Send(1, {"open"});
+  ASSERT_EQ(receiver.WaitForEvents(1).payloads.size(), 1);
+  sender.Send(1, std::move(payloads));
+  const TestNode::Events events = receiver.WaitForEvents(4);
+  ASSERT_EQ(events.payloads.size(), 4);
+  EXPECT_EQ(HashBytes(events.payloads[2]), expected_hash);
+  EXPECT_TRUE(events.payloads[3] == "after");
 }
 
 TEST_P(TlsLinkTest, RefusesWrongOrMissingCertificate) {
