@@ -67,3 +67,14 @@ d6211c7 and 6144e5b ran `bench/main-job 1` in this order. The 45-second runs had
 
 Every run passed gate 2 and refused no score. The long one passed `verify`, with 7.6 million scored and 12.2 million trained rows.
 The host was busy during both failures, but the long run [fails on an idle one too](bug-base-load-fails-gate-1.md).
+
+## With the fixes for lost histories
+
+d6211c7 and e5563aa alternated three times on an idle host, with `DURATION=45 bench/main-job 1`. Every run passed both gates and `verify`, and refused nothing.
+
+| Figure | d6211c7 | e5563aa |
+|---|---|---|
+| Score p50 / p99, ms | 6.4–6.5 / 19.5–21.5 | 10.8–12.8 / 30.2–42.0 |
+| Worst window's misses | 0 | 0.20–0.33% |
+| Acknowledgement p99, ms | 385–467 | 786–1,081 |
+| Longest version gap, ms | 233–311 | 452–555 |
