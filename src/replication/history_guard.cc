@@ -161,6 +161,12 @@ bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& hea
 bool HistoryGuard::CheckAcceptedLoss(NodeId controller, const wire::Heartbeat& heartbeat,
                                      HistoryRelation relation) {
   const wire::AcceptedLoss& loss = heartbeat.accepted_loss();
+  // Two restores of one backup give their acceptances the same epoch, so only the ids differ.
+  if (relation == HistoryRelation::kDiverged && loss.cluster_id() != accepted_loss_.cluster_id() &&
+      loss.epoch() > 0 && accepted_loss_.epoch() > 0) {
+    if (HaveMostNodesAccepted(loss)) environment_.Halt(MakeLostLogError(*log_.head()));
+    if (HaveMostNodesAccepted(loss) || HaveMostNodesAccepted(accepted_loss_)) return false;
+  }
   const bool is_excluded = IsLogExcluded(loss, relation);
   if (!is_excluded && relation == HistoryRelation::kUnknown) return false;
   const bool was_excluded = std::exchange(is_excluded_by_peer_[controller], is_excluded);

@@ -490,6 +490,35 @@ def test_empty_controller_does_not_complete_a_majority_for_a_lost_history(
         assert client.get_applied_sequences("ledger") == [range(1), range(7, 8)]
 
 
+def test_controller_of_an_earlier_restore_of_the_same_backup_exits(create_scenario, tmp_path):
+    cluster, _ = start_and_copy_controllers(create_scenario)
+    cluster.stop()
+
+    def copy_directory(source, destination):
+        shutil.rmtree(destination, ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", source, destination], check=True)
+
+    for name in cluster.nodes:
+        copy_directory(cluster.get_data_directory(name), tmp_path / name)
+    old_id = cluster.controller_options["accept_lost_commits"] = cluster.read_config()["cluster_id"]
+    for sequence in (1, 7):
+        cluster.stop()
+        copy_directory(cluster.get_data_directory("controller-0"), tmp_path / "lost-history")
+        for name in cluster.nodes:
+            copy_directory(tmp_path / name, cluster.get_data_directory(name))
+        cluster.start_nodes(*cluster.nodes)
+        wait_for_new_id(cluster, old_id)
+        cluster.get_gateway().train_batch(make_batch(sequence, ROWS_PER_BATCH))
+        cluster.wait_until_healthy()
+
+    cluster.controller_options.clear()
+    cluster.kill_nodes("controller-0")
+    cluster.restore_disk("controller-0", tmp_path / "lost-history")
+    cluster.launch_node("controller-0")
+    cluster.wait_for_log_line("start it with an empty one", "controller-0")
+    cluster.kill_nodes("controller-0")
+
+
 def accept_loss_without_a_commit(cluster, names):
     """Runs the stopped cluster's controllers `names` without servers, and stops them again."""
     old_id = cluster.read_config()["cluster_id"]
