@@ -13,7 +13,7 @@ from request_rows import Content
 from test_archive import AuditedCluster
 
 MODEL = (Path(__file__).parent / "model.toml").read_text().replace("max_visits_per_row", "# ")
-STORED_CLUSTERS = Path(__file__).parents[1] / "system/stored/audit/d6211c7.tar.xz"
+STORED_DIRECTORY = Path(__file__).parents[1] / "system/stored/audit"
 RATES = [
     ("output_bias_rate", None),
     ("connection_rate", None),
@@ -84,8 +84,9 @@ def test_each_rate_changed_to_and_from_zero(start_cluster, tmp_path, initial_out
 
 
 @pytest.mark.parametrize("name", ["frozen", "unfrozen"])
-def test_stored_steps_of_arithmetic_1_are_replayed(start_cluster, tmp_path, name):
-    with tarfile.open(STORED_CLUSTERS) as stored:
+@pytest.mark.parametrize("release", ["d6211c7", "e6a0ecc"])
+def test_stored_steps_of_an_earlier_arithmetic_are_replayed(start_cluster, tmp_path, release, name):
+    with tarfile.open(STORED_DIRECTORY / f"{release}.tar.xz") as stored:
         stored.extractall(tmp_path)
     expected = json.loads((tmp_path / name / "expected.json").read_text())
     audited = AuditedCluster(None, tmp_path / name)

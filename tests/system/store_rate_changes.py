@@ -8,6 +8,7 @@ import json
 import sys
 import tarfile
 import tempfile
+import tomllib
 from pathlib import Path
 
 from harness.cluster import Cluster
@@ -18,7 +19,7 @@ MODEL = PAYMENT_MODEL.replace("5_000", "1_000") + "fan_out = 4\ndense_neurons = 
 OPTIONS = {"servers": 1, "port": 0, "threads": 1, "checkpoint_interval_ms": 3_600_000}
 
 
-def train_with_rate_change(directory, model, output_bias_rate):
+def train_with_rate_change(directory, model, output_bias_rate, initial_version=0):
     cluster, archive = Cluster(directory / "cluster"), directory / "archive"
     replies = []
 
@@ -29,6 +30,8 @@ def train_with_rate_change(directory, model, output_bias_rate):
     try:
         cluster.start(model=model, **OPTIONS)
         gateway = cluster.get_gateway()
+        # A new coordinator writes one checkpoint, whatever the interval.
+        gateway.wait_for_checkpoint(initial_version + 1)
         cluster.run_client("archive", archive, retain_mb=5000)
         train_and_score()
         cluster.run_client("training", "set-rates", output_bias_rate=output_bias_rate)
@@ -57,7 +60,8 @@ def write_archive(archive_path, directory):
         source.run_client("export", directory / "export")
     finally:
         source.stop()
-    train_with_rate_change(directory / "stored/unfrozen", directory / "export", 0.05)
+    version = tomllib.loads((directory / "export/model.toml").read_text())["network"]["version"]
+    train_with_rate_change(directory / "stored/unfrozen", directory / "export", 0.05, version)
     with tarfile.open(archive_path, "w:xz") as archive:
         archive.add(directory / "stored", ".", filter=filter_member)
 
