@@ -20,7 +20,7 @@ class TomlReader;
 
 // Stored model text without the key predates it, and so has this version.
 inline constexpr uint32_t kFirstDefaultsVersion = 1;
-inline constexpr uint32_t kLatestDefaultsVersion = 4;
+inline constexpr uint32_t kLatestDefaultsVersion = 5;
 
 // Returns `implied_version` if the key is absent. Errors are reported by reader.Finish().
 uint32_t ReadDefaultsVersion(TomlReader& reader, uint32_t implied_version);

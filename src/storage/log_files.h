@@ -20,11 +20,11 @@ namespace neurocut::storage {
 
 // A reader of format 1 would ignore the pages, and so forget applied batches. One of format 2 would
 // forget the admin state, and one of format 3 would misread the pages.
-inline constexpr uint32_t kAppliedBatchTableFormatVersion = 4;
+inline constexpr uint32_t kAppliedBatchTableFormatVersion = 5;
 
 // In format 1, a record uses every batch of its segments. Format 3 adds admin actions and rates.
 // A reader of format 3 would cut long metadata and ignore the newer fields.
-inline constexpr uint32_t kLogFormatVersion = 4;
+inline constexpr uint32_t kLogFormatVersion = 5;
 
 // Of the names of the log's files, without the retained ones.
 inline constexpr std::string_view kLogPrefix = "log-";

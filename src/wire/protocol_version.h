@@ -5,6 +5,6 @@
 namespace neurocut {
 
 // Nodes refuse a peer with another value. Increase it with any incompatible change of a message.
-inline constexpr uint32_t kProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 4;
 
 }  // namespace neurocut

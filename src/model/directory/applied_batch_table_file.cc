@@ -10,7 +10,7 @@ namespace {
 
 // Format 3 has no versions or rollbacks, format 2 also no pauses, and format 1 also no pages,
 // producer indices or metadata.
-constexpr int kFormatVersion = 4;
+constexpr int kFormatVersion = 5;
 
 std::string MakeHeader(int format_version) {
   return fmt::format("neurocut applied batches, format {}\n", format_version);

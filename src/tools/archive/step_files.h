@@ -12,7 +12,7 @@
 
 namespace neurocut::tools {
 
-inline constexpr uint32_t kArchiveFormatVersion = 2;
+inline constexpr uint32_t kArchiveFormatVersion = 3;
 
 std::string GetStepFileName(const StepRun& file);
 std::optional<StepRun> ParseStepFileName(const std::string& name);
