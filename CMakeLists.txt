@@ -7,6 +7,7 @@ set(NEUROCUT_SANITIZER "" CACHE STRING "Value for -fsanitize=, such as address,u
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/modules.cmake)
 
 neurocut_add_subdirectories(src)

@@ -8,7 +8,8 @@ function(neurocut_add_subdirectories parent)
 endfunction()
 
 # Builds the .cc and .proto files under the current directory, except main.cc, as the static
-# library neurocut_<name>. The remaining arguments are the libraries that it depends on.
+# library neurocut_<name>. The remaining arguments are the libraries that it depends on. A module
+# that adds compiler options sets NEUROCUT_HAS_COMPILE_OPTIONS.
 function(neurocut_add_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
   list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
@@ -27,7 +28,11 @@ function(neurocut_add_library name)
   set_target_properties(neurocut_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(neurocut_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(neurocut_${name} SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/generated)
-  target_link_libraries(neurocut_${name} PUBLIC ${ARGN})
+  target_link_libraries(neurocut_${name} PUBLIC ${ARGN} fmt::fmt spdlog::spdlog)
+  # A precompiled header is valid only for the code generation options that it was built with.
+  if(NOT NEUROCUT_HAS_COMPILE_OPTIONS)
+    target_precompile_headers(neurocut_${name} REUSE_FROM module_headers)
+  endif()
 endfunction()
 
 # Builds the *_test.cc files of the current directory as the test program <name>_test.
@@ -38,6 +43,7 @@ function(neurocut_add_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
+  target_precompile_headers(${name}_test REUSE_FROM test_headers)
   if(NOT NEUROCUT_SANITIZER AND NOT NEUROCUT_SHARDS_TESTS)
     add_test(NAME ${name} COMMAND ${name}_test)
     set(test_names ${name})

@@ -1,3 +1,4 @@
+set(NEUROCUT_HAS_COMPILE_OPTIONS ON)
 neurocut_add_library(dataflow neurocut_engine neurocut_plan neurocut_runtime)
 
 # Packing a record's fields into a vector register costs more than storing them one by one.

@@ -1,3 +1,4 @@
+set(NEUROCUT_HAS_COMPILE_OPTIONS ON)
 neurocut_add_library(engine neurocut_model hwy::hwy)
 
 # Packing a record's fields into a vector register costs more than storing them one by one.

@@ -14,7 +14,7 @@ class TokenFilesTest : public testing::Test {
   void SetUp() override { ASSERT_TRUE(CreateAuthorityFiles(directory_.path(), "test").ok()); }
 
   const TemporaryDirectory directory_;
-  const std::string token_ = std::string(32, 'a') + "-._~+/=";
+  const std::string token_ = std::string(32, 'a').append("-._~+/=");
 };
 
 TEST_F(TokenFilesTest, RefusesATokenThatIsCommentedOut) {

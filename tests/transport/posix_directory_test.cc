@@ -11,7 +11,7 @@ TEST(PosixDirectoryTest, WritesRenamesReadsAndRemoves) {
   const ScratchDirectory scratch;
   const auto directory = OpenPosixDirectory(scratch.path() / "a/b/").value();
   const auto file = directory->CreateFile("new").value();
-  ASSERT_TRUE(file->Append(std::string(3 << 20, 'x') + "end").ok());
+  ASSERT_TRUE(file->Append(std::string(3 << 20, 'x').append("end")).ok());
   ASSERT_TRUE(file->Sync().ok());
   ASSERT_TRUE(directory->RenameFile("new", "data").ok());
   EXPECT_TRUE(directory->SyncFile("data").ok());
