@@ -1,1 +1,1 @@
-neurocut_add_library(archive neurocut_export neurocut_reference neurocut_replay)
+neurocut_add_library(archive neurocut_file_scoring neurocut_export neurocut_reference neurocut_replay)

@@ -5,7 +5,7 @@
 #include "api/json_request_parser.h"
 #include "runtime/training_rates.h"
 #include "tools/archive/step_files.h"
-#include "tools/client/request_rows.h"
+#include "tools/tables/request_rows.h"
 
 namespace neurocut::tools {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "reference/reference.h"
 #include "tools/archive/archive.h"
-#include "tools/client/table_reader.h"
+#include "tools/tables/table_reader.h"
 
 namespace neurocut::tools {
 

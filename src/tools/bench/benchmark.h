@@ -11,8 +11,8 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "tools/client/endpoint.h"
-#include "tools/client/table_reader.h"
 #include "tools/history/history.pb.h"
+#include "tools/tables/table_reader.h"
 
 namespace neurocut::tools {
 

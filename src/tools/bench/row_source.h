@@ -6,8 +6,8 @@
 #include <string>
 
 #include "base/status.h"
-#include "tools/client/table_reader.h"
 #include "tools/history/history.pb.h"
+#include "tools/tables/table_reader.h"
 #include "tools/traffic/traffic_generator.h"
 
 namespace neurocut::tools {

@@ -7,7 +7,7 @@
 
 #include "tools/client/blocking_client.h"
 #include "tools/client/model_description.h"
-#include "tools/client/request_rows.h"
+#include "tools/tables/request_rows.h"
 
 namespace neurocut::tools {
 

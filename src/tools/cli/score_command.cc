@@ -8,8 +8,8 @@
 #include "tools/archive/archived_scores.h"
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
-#include "tools/client/score_file.h"
-#include "tools/client/score_writer.h"
+#include "tools/file_scoring/score_file.h"
+#include "tools/file_scoring/score_writer.h"
 
 namespace neurocut::tools {
 namespace {

@@ -8,7 +8,7 @@
 #include "model/rows.h"
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
-#include "tools/client/train_file.h"
+#include "tools/file_training/train_file.h"
 
 namespace neurocut::tools {
 namespace {

@@ -1,1 +1,1 @@
-neurocut_add_library(client neurocut_api neurocut_model neurocut_transport ${CSV_LIBRARY})
+neurocut_add_library(client neurocut_api neurocut_model neurocut_transport)

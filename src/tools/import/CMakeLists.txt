@@ -1,1 +1,1 @@
-neurocut_add_library(import neurocut_client neurocut_model)
+neurocut_add_library(import neurocut_tables neurocut_model)

@@ -14,10 +14,10 @@
 #include "api/http/json_text.h"
 #include "base/text_lines.h"
 #include "model/arithmetic.h"
-#include "tools/client/csv_records.h"
-#include "tools/client/line_reader.h"
 #include "tools/import/matrix_market.h"
 #include "tools/import/table_header.h"
+#include "tools/tables/csv_records.h"
+#include "tools/tables/line_reader.h"
 
 namespace neurocut::tools {
 namespace {

@@ -1,1 +1,1 @@
-neurocut_add_library(inspect neurocut_client neurocut_cluster neurocut_api neurocut_reference)
+neurocut_add_library(inspect neurocut_tables neurocut_cluster neurocut_api neurocut_reference)

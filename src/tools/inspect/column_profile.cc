@@ -13,10 +13,10 @@
 #include "model/features.h"
 #include "model/settings_checks.h"
 #include "model/timestamps.h"
-#include "tools/client/cell_text.h"
-#include "tools/client/prediction_metrics.h"
-#include "tools/client/spelling_counter.h"
+#include "tools/file_training/prediction_metrics.h"
 #include "tools/inspect/column_type.h"
+#include "tools/tables/cell_text.h"
+#include "tools/tables/spelling_counter.h"
 
 namespace neurocut::tools {
 namespace {

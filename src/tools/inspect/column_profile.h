@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/status.h"
-#include "tools/client/table_reader.h"
 #include "tools/inspect/integer_statistics.h"
+#include "tools/tables/table_reader.h"
 
 namespace neurocut::tools {
 

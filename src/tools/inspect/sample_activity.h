@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 #include "model/network.h"
-#include "tools/client/request_rows.h"
+#include "tools/tables/request_rows.h"
 
 namespace neurocut::tools {
 

@@ -1,1 +1,1 @@
-neurocut_add_test(client neurocut_client neurocut_api)
+neurocut_add_test(client neurocut_file_scoring neurocut_file_training neurocut_api)

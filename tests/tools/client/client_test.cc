@@ -1,8 +1,8 @@
 #include "tests/api/fake_service.h"
 #include "tests/tools/client/temporary_file.h"
 #include "tools/client/blocking_client.h"
-#include "tools/client/prediction_metrics.h"
 #include "tools/client/status_summary.h"
+#include "tools/file_training/prediction_metrics.h"
 
 namespace neurocut::tools {
 namespace {

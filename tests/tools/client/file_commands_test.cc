@@ -1,7 +1,7 @@
 #include "tests/api/fake_service.h"
 #include "tests/tools/client/temporary_file.h"
-#include "tools/client/score_file.h"
-#include "tools/client/train_file.h"
+#include "tools/file_scoring/score_file.h"
+#include "tools/file_training/train_file.h"
 
 namespace neurocut::tools {
 namespace {

@@ -1,7 +1,7 @@
 // Tables that are read as their author meant, or refused.
 #include "tests/api/fake_service.h"
 #include "tests/tools/client/temporary_file.h"
-#include "tools/client/table_reader.h"
+#include "tools/tables/table_reader.h"
 
 namespace neurocut::tools {
 namespace {

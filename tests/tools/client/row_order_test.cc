@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "tools/client/file_producers.h"
-#include "tools/client/label_order.h"
+#include "tools/file_training/file_producers.h"
+#include "tools/tables/label_order.h"
 
 namespace neurocut::tools {
 namespace {

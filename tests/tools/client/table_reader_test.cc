@@ -1,4 +1,4 @@
-#include "tools/client/table_reader.h"
+#include "tools/tables/table_reader.h"
 
 #include "tests/api/fake_service.h"
 #include "tests/tools/client/temporary_file.h"

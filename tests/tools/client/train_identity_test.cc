@@ -6,9 +6,9 @@
 #include "base/random.h"
 #include "tests/api/fake_service.h"
 #include "tests/tools/client/temporary_file.h"
-#include "tools/client/file_anchors.h"
-#include "tools/client/train_checks.h"
-#include "tools/client/train_file.h"
+#include "tools/file_training/file_anchors.h"
+#include "tools/file_training/train_checks.h"
+#include "tools/file_training/train_file.h"
 
 namespace neurocut::tools {
 namespace {

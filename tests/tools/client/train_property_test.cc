@@ -12,7 +12,7 @@
 #include "base/random.h"
 #include "tests/api/fake_service.h"
 #include "tests/tools/client/temporary_file.h"
-#include "tools/client/train_file.h"
+#include "tools/file_training/train_file.h"
 
 namespace neurocut::tools {
 namespace {

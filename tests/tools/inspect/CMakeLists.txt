@@ -1,1 +1,1 @@
-neurocut_add_test(inspect neurocut_inspect)
+neurocut_add_test(inspect neurocut_inspect neurocut_file_training)

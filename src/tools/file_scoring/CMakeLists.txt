@@ -1,0 +1,1 @@
+neurocut_add_library(file_scoring neurocut_tables)

@@ -1,0 +1,130 @@
+#include "tools/file_scoring/score_file.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "tools/client/json_response.h"
+#include "tools/client/reply_parser.h"
+
+namespace neurocut::tools {
+namespace {
+
+constexpr size_t kMaxRequestRows = 250;
+constexpr size_t kTargetRequestBytes = 1 << 20;
+constexpr size_t kMaxRequestsInFlight = 8;
+// Rows that cannot finish within the gateway's timeout fail however often they are resent. So after
+// this many failures at each gateway, requests shrink to a quarter.
+constexpr size_t kMaxRoundCount = 2;
+// They double after this many responses.
+constexpr size_t kResponsesPerIncrease = 64;
+
+class FileScorer {
+ public:
+  FileScorer(BlockingClient& client, const ScoreFileOptions& options)
+      : client_(client), options_(options) {}
+
+  // Scores all rows before an invalid one, and then returns its error.
+  Status Run(RequestRowReader& reader) {
+    request_key_ = reader.request_key();
+    for (size_t byte_count = 0;;) {
+      RequestRow row;
+      const StatusOr<bool> has_row = reader.ReadRow(row);
+      if (!has_row.value_or(false)) {
+        RETURN_IF_ERROR(FlushRows());
+        return has_row.status();
+      }
+      options_.on_ids(reader.ids());
+      byte_count += row.json.size();
+      rows_.push_back(std::move(row));
+      if (rows_.size() - sent_row_count_ < max_request_rows_ && byte_count < kTargetRequestBytes) {
+        continue;
+      }
+      byte_count = 0;
+      RETURN_IF_ERROR(SendRows(kMaxRequestsInFlight - 1));
+    }
+  }
+
+  // Scores all rows that have been read. After a failure it only returns that error.
+  Status FlushRows() {
+    if (flush_status_.ok()) flush_status_ = SendRows(/*max_outstanding_count=*/0);
+    return flush_status_;
+  }
+
+ private:
+  // Enqueues all rows, and awaits responses until at most `max_outstanding_count` remain.
+  Status SendRows(size_t max_outstanding_count) {
+    while (true) {
+      while (request_sizes_.size() < kMaxRequestsInFlight && EnqueueRequest()) {
+      }
+      if (request_sizes_.size() <= max_outstanding_count) return OkStatus();
+      RETURN_IF_ERROR(AwaitScores());
+    }
+  }
+
+  // Returns false if no row is left.
+  bool EnqueueRequest() {
+    std::string body = fmt::format(R"({{"{}":[)", request_key_);
+    size_t row_count = 0;
+    for (; row_count < max_request_rows_ && body.size() < kTargetRequestBytes; ++row_count) {
+      if (sent_row_count_ == rows_.size()) break;
+      body.append(rows_[sent_row_count_++].json).append(",");
+    }
+    if (row_count == 0) return false;
+    body.back() = ']';
+    client_.EnqueuePost("/v1/score", std::move(body) + "}");
+    request_sizes_.push_back(row_count);
+    return true;
+  }
+
+  Status AwaitScores() {
+    const size_t row_count = request_sizes_.front();
+    const std::optional<StatusOr<std::string>> body =
+        client_.AwaitResponseOrCancel(max_request_rows_ > 1 ? kMaxRoundCount : SIZE_MAX);
+    if (!body) {
+      max_request_rows_ = std::max<size_t>(row_count / 4, 1);
+      request_sizes_.clear();
+      sent_row_count_ = 0;
+      response_count_ = 0;
+      return OkStatus();
+    }
+    const ParsedReply* reply = body->ok() ? parser_.ParseScoreReply(**body) : nullptr;
+    if (reply == nullptr || reply->scores.size() != row_count) {
+      return AddContext(
+          body->ok() ? MakeResponseError("expected one score for each row") : body->status(),
+          fmt::format("the request for lines {} to {}", rows_.front().line_number,
+                      rows_[row_count - 1].line_number));
+    }
+    rows_.erase(rows_.begin(), rows_.begin() + static_cast<ptrdiff_t>(row_count));
+    sent_row_count_ -= row_count;
+    request_sizes_.pop_front();
+    if (++response_count_ % kResponsesPerIncrease == 0) {
+      max_request_rows_ = std::min(2 * max_request_rows_, kMaxRequestRows);
+    }
+    return options_.on_scores(reply->scores, reply->version);
+  }
+
+  BlockingClient& client_;
+  const ScoreFileOptions& options_;
+  ReplyParser parser_;
+  std::string_view request_key_;
+  Status flush_status_;
+  std::deque<RequestRow> rows_;  // Read and not yet scored. Requests have the first ones.
+  size_t sent_row_count_ = 0;
+  std::deque<size_t> request_sizes_;
+  size_t max_request_rows_ = kMaxRequestRows;
+  size_t response_count_ = 0;
+};
+
+}  // namespace
+
+Status ScoreFile(BlockingClient& client, const ModelDescription& model,
+                 const ScoreFileOptions& options) {
+  FileScorer scorer(client, options);
+  TableOptions table = options.table;
+  table.on_slow_input = [&scorer] { return scorer.FlushRows(); };
+  ASSIGN_OR_RETURN(RequestRowReader reader, RequestRowReader::Open(options.path, model, table));
+  RETURN_IF_ERROR(scorer.Run(reader));
+  return reader.ReportOmissions(options.on_note);
+}
+
+}  // namespace neurocut::tools

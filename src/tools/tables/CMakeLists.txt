@@ -1,0 +1,1 @@
+neurocut_add_library(tables neurocut_client ${CSV_LIBRARY})

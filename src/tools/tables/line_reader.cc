@@ -1,0 +1,97 @@
+#include "tools/tables/line_reader.h"
+
+#include <poll.h>
+#include <simdjson.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+
+#include "base/text_lines.h"
+
+namespace neurocut::tools {
+
+StatusOr<LineReader> LineReader::Open(const std::string& path,
+                                      std::function<Status()> on_slow_input) {
+  LineReader reader;
+  reader.on_slow_input_ = std::move(on_slow_input);
+  reader.name_ = path == "-" ? "standard input" : path;
+  // Opening /dev/stdin would ignore the offset, and fail for a socket or another user's pipe.
+  reader.file_.reset(path == "-" ? fdopen(dup(STDIN_FILENO), "r") : std::fopen(path.c_str(), "re"));
+  if (!reader.file_) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot open {}: {}", reader.name_,
+                     std::strerror(errno));
+  }
+  return reader;
+}
+
+Status LineReader::WaitForInput() {
+  constexpr Duration kMaxWaitedTime = 20ms;
+  pollfd readable = {.fd = fileno(file_.get()), .events = POLLIN};
+  if (on_slow_input_) {
+    const TimePoint start_time = BootClock::now();
+    poll(&readable, 1, kMaxWaitedTime / 1ms + 1);
+    waited_time_ += BootClock::now() - start_time;
+    if (waited_time_ >= kMaxWaitedTime) {
+      waited_time_ = {};
+      RETURN_IF_ERROR(on_slow_input_());
+    }
+  }
+  // The parent process may have set O_NONBLOCK on standard input.
+  poll(&readable, 1, /*timeout=*/-1);
+  return OkStatus();
+}
+
+Status LineReader::FillBuffer() {
+  constexpr size_t kBufferBytes = 64 << 10;
+  std::array<char, kBufferBytes> bytes;
+  ssize_t size = 0;
+  do {
+    RETURN_IF_ERROR(WaitForInput());
+    size = read(fileno(file_.get()), bytes.data(), bytes.size());
+  } while (size < 0 && (errno == EAGAIN || errno == EINTR));
+  if (size < 0) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot read {}: {}", name_,
+                     std::strerror(errno));
+  }
+  buffer_.assign(bytes.data(), size);
+  buffer_offset_ = 0;
+  is_at_end_ = size == 0;
+  return OkStatus();
+}
+
+StatusOr<bool> LineReader::ReadLine() {
+  line_.clear();
+  while (!line_.ends_with('\n') && !is_at_end_) {
+    if (buffer_offset_ == buffer_.size()) RETURN_IF_ERROR(FillBuffer());
+    const size_t line_feed_offset = buffer_.find('\n', buffer_offset_);
+    const size_t end =
+        line_feed_offset == std::string::npos ? buffer_.size() : line_feed_offset + 1;
+    line_.append(buffer_, buffer_offset_, end - buffer_offset_);
+    buffer_offset_ = end;
+  }
+  if (line_.empty()) return false;
+  last_byte_ = line_.back();
+  if (last_byte_ == '\n') line_.pop_back();
+  ++line_number_;
+  if (line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
+  if (!simdjson::validate_utf8(line_) || line_.contains('\0')) {
+    return AddLocation(MakeError(StatusCode::kInvalidArgument,
+                                 "the line is not UTF-8 text; save the file as uncompressed UTF-8"),
+                       line_number_);
+  }
+  return true;
+}
+
+StatusOr<bool> LineReader::ReadNonBlankLine() {
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_line, ReadLine());
+    if (!has_line || line_.find_first_not_of(" \t\r") != std::string::npos) return has_line;
+  }
+}
+
+Status LineReader::AddLocation(const Status& error, uint64_t line_number) const {
+  return AddContext(error, fmt::format("{}, line {}", name_, line_number));
+}
+
+}  // namespace neurocut::tools
