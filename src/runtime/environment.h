@@ -108,6 +108,10 @@ class Node {
   // Totals since construction, which never decrease. The simulator's cost model converts them to
   // CPU time. As an exception to the rule above, it also reads them within Environment calls.
   virtual WorkCounters GetWorkCounters() const { return {}; }
+
+  // Aborts if an invariant of the node or of one of its parts is false. The simulator calls it
+  // after every event and every Advance, so it must be cheap and have no effects.
+  virtual void CheckInvariants() const {}
 };
 
 // Runs `job` on `queue`, and passes its result to `on_done` on the node's thread.

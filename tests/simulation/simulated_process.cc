@@ -71,12 +71,14 @@ void SimulatedProcess::RunIteration() {
     for (runtime::Callback& event : std::exchange(events_, {})) {
       if (is_dead_) return;
       event();
+      CheckNodeInvariants();
       duration += kEventDuration;
     }
   }
   if (is_dead_) return;
   // A pause may begin between the events and Advance.
   deadline_ = is_paused() ? scheduler_.now() : node_->Advance() - machine_.clock_offset;
+  CheckNodeInvariants();
   const bool has_work = deadline_ <= GetEventLoopTime();
   if (has_work) duration += machine_.slice_duration;
   duration *= machine_.cpu_slowdown;
@@ -90,6 +92,11 @@ void SimulatedProcess::RunIteration() {
   is_iteration_requested_ = false;
   if (has_work || !events_.empty()) return RequestIteration();
   ArmTimer();
+}
+
+// A node that has halted may have stopped in the middle of a transition.
+void SimulatedProcess::CheckNodeInvariants() const {
+  if (!is_dead_) node_->CheckInvariants();
 }
 
 // A timer that fires before the deadline calls nothing, so a missing deadline is never hidden.

@@ -89,6 +89,7 @@ class SimulatedProcess final : public runtime::Environment,
   void ChargeWork();
   void RequestIteration();
   void RunIteration();
+  void CheckNodeInvariants() const;
   void ArmTimer();
   void ScheduleJob(runtime::JobQueue queue);
   void FinishJob(runtime::JobQueue queue);
