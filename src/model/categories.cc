@@ -69,10 +69,16 @@ Status MakeLostDigitsError(std::string_view cause) {
 }
 
 StatusOr<std::string_view> CanonicalizeFloat(std::string_view text, const FloatText& parts,
-                                             std::string& buffer) {
+                                             std::string& buffer, CategoryRules rules) {
   if (!parts.has_exponent && parts.fraction_digits.find_first_not_of('0') != std::string::npos) {
     // Not rounded to float64, because an id such as "1234567890.1609459201" needs all its digits.
-    return text.substr(0, text.find_last_not_of('0') + 1);
+    const std::string_view canonical = text.substr(0, text.find_last_not_of('0') + 1);
+    if (canonical.size() == text.size() || !rules.refuses_trailing_zeros) return canonical;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the category {0:.40} may be the number {1:.40}, or a version or code that "
+                     "differs from it; list the field in the model file under features.decimal if "
+                     "they are equal, or under features.verbatim if they differ",
+                     text, canonical);
   }
   double value = 0;
   if (std::from_chars(text.begin(), text.end(), value).ec != std::errc()) return text;
@@ -99,7 +105,8 @@ bool IsMissingValue(std::string_view text) {
   return std::ranges::find(kMissingValues, text) != kMissingValues.end();
 }
 
-StatusOr<std::string_view> CanonicalizeCategory(std::string_view text, std::string& buffer) {
+StatusOr<std::string_view> CanonicalizeCategory(std::string_view text, std::string& buffer,
+                                                CategoryRules rules) {
   if (text.size() > kMaxCategoryBytes) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the value has {} bytes, which exceeds the limit of {}; shorten it or send "
@@ -116,10 +123,12 @@ StatusOr<std::string_view> CanonicalizeCategory(std::string_view text, std::stri
   text.remove_prefix(std::min(text.find_first_not_of(kBlanks), text.size()));
   if (!text.empty() && text.front() >= '-' && text.front() <= '9') {
     const std::optional<FloatText> parts = SplitFloatText(text);
-    return parts ? CanonicalizeFloat(text, *parts, buffer) : text;
+    return parts ? CanonicalizeFloat(text, *parts, buffer, rules) : text;
   }
   if (text == "True" || text == "TRUE") return "true";
   if (text == "False" || text == "FALSE") return "false";
+  if (rules.maps_boolean_letters && text == "t") return "true";
+  if (rules.maps_boolean_letters && text == "f") return "false";
   return IsMissingValue(text) ? "" : text;
 }
 

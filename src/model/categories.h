@@ -15,6 +15,12 @@ namespace neurocut::model {
 // Bounds the work of normalizing one category, which NFKC can expand to 11 times its length.
 inline constexpr size_t kMaxCategoryBytes = 64 << 10;
 
+// The rules that differ between models and fields. GetCategoryRules returns those of a field.
+struct CategoryRules {
+  bool maps_boolean_letters = false;    // PostgreSQL's t and f become true and false.
+  bool refuses_trailing_zeros = false;  // 1.10 may be a version, or a spelling of 1.1.
+};
+
 // Whether `text` is empty, or is what a language or database prints for a missing value.
 bool IsMissingValue(std::string_view text);
 
@@ -40,6 +46,7 @@ inline bool IsTriviallyCanonical(std::string_view text) {
   constexpr uint32_t kNonAsciiBits = 0x80808080;
   if ((any_bits & kNonAsciiBits) != 0 || text.back() <= ' ') return false;
   if (const char first = text.front(); first > '9') {
+    if (size == 1) return first != 't' && first != 'f';
     return size > 5 || (first != 'N' && first != 'n' && first != 'T' && first != 'F' &&
                         first != '<' && first != '\\');
   }
@@ -49,9 +56,10 @@ inline bool IsTriviallyCanonical(std::string_view text) {
 }
 
 // Returns the canonical form, which is empty for a missing value and may refer to either argument.
-// Fails with kInvalidArgument for a float that may be an id with lost digits, and for a `text`
-// over kMaxCategoryBytes.
-StatusOr<std::string_view> CanonicalizeCategory(std::string_view text, std::string& buffer);
+// Fails with kInvalidArgument for a float that may be an id with lost digits, for a fraction
+// that `rules` refuse, and for a `text` over kMaxCategoryBytes.
+StatusOr<std::string_view> CanonicalizeCategory(std::string_view text, std::string& buffer,
+                                                CategoryRules rules = {});
 
 // Fails with kInvalidArgument if several integers round to `value` in a float type with
 // `significand_bits`, which is 24 for float32 and 53 for float64.

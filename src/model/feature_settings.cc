@@ -63,6 +63,9 @@ std::optional<FeatureSettings> ReadFeatureSettings(TomlReader& reader, uint32_t 
   features.categorical.insert(features.categorical.end(), timestamps.begin(), timestamps.end());
   features.timestamp_count = timestamps.size();
   features.verbatim = read_names("features.verbatim");
+  features.has_strict_categories =
+      reader.ReadBoolean("features.strict_categories").value_or(defaults_version >= 5);
+  features.decimal = read_names("features.decimal");
   features.linear_input_count =
       reader.ReadInteger("features.linear_inputs", 0, kMaxNeuronCount).value_or(0);
   features.encodings.resize(reader.CountTables("features.encodings"));
@@ -112,10 +115,16 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
   used_names.clear();
   const auto categories =
       std::span(features.categorical).first(features.categorical.size() - features.timestamp_count);
-  for (const std::string& name : features.verbatim) {
-    RETURN_IF_ERROR(use_name("features.verbatim", name));
-    if (std::ranges::find(categories, name) != categories.end()) continue;
-    return MakeError(kInvalid, "features.verbatim names \"{}\", which is not categorical", name);
+  for (const auto& [key, names] : {std::pair("features.verbatim", &features.verbatim),
+                                   std::pair("features.decimal", &features.decimal)}) {
+    for (const std::string& name : *names) {
+      if (names == &features.decimal && features.ListsAsVerbatim(name)) {
+        return MakeError(kInvalid, "field \"{}\" is both verbatim and decimal", name);
+      }
+      RETURN_IF_ERROR(use_name(key, name));
+      if (std::ranges::find(categories, name) != categories.end()) continue;
+      return MakeError(kInvalid, "{} names \"{}\", which is not categorical", key, name);
+    }
   }
   RETURN_IF_ERROR(CheckRange("the number of crosses", features.crosses.size(), 0, kMaxCrossCount));
   for (size_t index = 0; const FieldCross& cross : features.crosses) {
@@ -125,6 +134,13 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
     for (const std::string& name : cross.fields) RETURN_IF_ERROR(use_name(key, name));
   }
   return OkStatus();
+}
+
+CategoryRules GetCategoryRules(const FeatureSettings& features, const std::string& name) {
+  return {.maps_boolean_letters = features.has_strict_categories,
+          .refuses_trailing_zeros =
+              features.has_strict_categories &&
+              std::ranges::find(features.decimal, name) == features.decimal.end()};
 }
 
 double SumFieldWeights(const FeatureSettings& features) {
@@ -138,9 +154,11 @@ std::string FormatEncodingKeys(const FeatureSettings& features) {
   if (features.linear_input_count > 0) {
     text += fmt::format("linear_inputs = {}\n", features.linear_input_count);
   }
-  if (!features.verbatim.empty()) {
-    text += "verbatim = [\n";
-    for (const std::string& name : features.verbatim) text += "  " + QuoteTomlString(name) + ",\n";
+  for (const auto& [key, names] :
+       {std::pair("verbatim", &features.verbatim), std::pair("decimal", &features.decimal)}) {
+    if (names->empty()) continue;
+    text += fmt::format("{} = [\n", key);
+    for (const std::string& name : *names) text += "  " + QuoteTomlString(name) + ",\n";
     text += "]\n";
   }
   if (!features.encodings.empty()) {
@@ -172,6 +190,7 @@ std::string FormatFeatureSettings(const FeatureSettings& features) {
       "[features]\ncategorical = {}\nnumeric = {}\ncanonical_categories = {}\n",
       FormatTomlArray(names.first(names.size() - features.timestamp_count), QuoteTomlString),
       FormatTomlArray(features.numeric, QuoteTomlString), features.has_canonical_categories);
+  text += fmt::format("strict_categories = {}\n", features.has_strict_categories);
   if (features.timestamp_count > 0) {
     text += fmt::format("timestamps = {}\n",
                         FormatTomlArray(names.last(features.timestamp_count), QuoteTomlString));
@@ -183,6 +202,10 @@ void AppendEncodingFingerprint(const FeatureSettings& features, std::string& byt
   for (const std::string& name : features.verbatim) {
     bytes += "verbatim";
     AppendValue(bytes, HashBytes(name));
+  }
+  if (features.has_canonical_categories && features.has_strict_categories) {
+    bytes += "strict_categories";
+    for (const std::string& name : features.decimal) AppendValue(bytes, HashBytes(name));
   }
   const std::array<uint64_t, 4> counts = {features.timestamp_count, features.linear_input_count,
                                           features.encodings.size(), features.crosses.size()};

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "model/categories.h"
 #include "model/settings.h"
 #include "model/toml_reader.h"
 
@@ -15,9 +16,13 @@ std::optional<FeatureSettings> ReadFeatureSettings(TomlReader& reader, uint32_t 
 
 Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_count);
 
+// For a categorical field that FeatureSettings::IsCanonical accepts.
+CategoryRules GetCategoryRules(const FeatureSettings& features, const std::string& name);
+
 double SumFieldWeights(const FeatureSettings& features);
 
-// The lines of the keys linear_inputs, encodings and crosses. Empty if all have their defaults.
+// The lines of the keys linear_inputs, verbatim, decimal, encodings and crosses. Empty if all have
+// their defaults.
 std::string FormatEncodingKeys(const FeatureSettings& features);
 
 // The whole table, which ReadFeatureSettings reads back unchanged.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "model/feature_settings.h"
 #include "model/timestamps.h"
 
 namespace neurocut::model {
@@ -37,7 +38,7 @@ StatusOr<std::string_view> CanonicalizeText(const Field& field, std::string_view
                                             std::string& buffer) {
   if (!field.is_canonical) return text;
   return field.is_timestamp ? CanonicalizeTimestamp(text, buffer)
-                            : CanonicalizeCategory(text, buffer);
+                            : CanonicalizeCategory(text, buffer, field.category_rules);
 }
 
 FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_count)
@@ -52,7 +53,8 @@ FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_c
                          .is_numeric = is_numeric,
                          .seed = HashBytes(name),
                          .is_canonical = features.IsCanonical(name),
-                         .is_verbatim = features.ListsAsVerbatim(name)});
+                         .is_verbatim = features.ListsAsVerbatim(name),
+                         .category_rules = GetCategoryRules(features, name)});
     }
   };
   add_fields(features.categorical, false);

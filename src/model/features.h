@@ -31,6 +31,7 @@ struct Field {
   std::optional<QuantileScale> scale;
   bool is_canonical = false;  // See FeatureSettings::IsCanonical.
   bool is_verbatim = false;
+  CategoryRules category_rules;
 };
 
 // Returns the form in which a category or timestamp is encoded. It is empty for a missing value,

@@ -38,6 +38,10 @@ struct FeatureSettings {
   std::vector<FieldCross> crosses;
   // The categories that are hashed as they are spelled, despite has_canonical_categories.
   std::vector<std::string> verbatim;
+  // Whether the canonical form maps t and f to booleans, and refuses a fraction such as 1.10.
+  bool has_strict_categories = true;
+  // The categories in which 1.10 is declared to equal 1.1, despite has_strict_categories.
+  std::vector<std::string> decimal;
 
   bool ListsAsVerbatim(const std::string& name) const {
     return std::ranges::find(verbatim, name) != verbatim.end();

@@ -10,9 +10,9 @@
 namespace neurocut::model {
 namespace {
 
-std::string GetCanonicalForm(std::string_view text) {
+std::string GetCanonicalForm(std::string_view text, CategoryRules rules = {}) {
   std::string buffer;
-  const StatusOr<std::string_view> result = CanonicalizeCategory(text, buffer);
+  const StatusOr<std::string_view> result = CanonicalizeCategory(text, buffer, rules);
   EXPECT_TRUE(!IsTriviallyCanonical(text) || result.value_or("") == text) << text;
   return result.ok() ? std::string(*result) : std::string(GetMessage(result.status()));
 }
@@ -105,6 +105,39 @@ TEST(CategoriesTest, CanonicalizationIsIdempotent) {
     const std::string canonical = GetCanonicalForm(text);
     ASSERT_EQ(GetCanonicalForm(canonical), canonical) << text;
   }
+}
+
+// Returns the canonical form or the error message, for the field "a" of an exported model.
+std::string GetFormInModel(uint32_t defaults_version, const std::string& keys,
+                           std::string_view text) {
+  const auto network = ParseGeneratedNetwork(
+      "network.neurons = 1000\n[features]\ncategorical = ['a']\n" + keys, defaults_version);
+  if (!network.ok()) return std::string(GetMessage(network.status()));
+  const ModelFile exported = ParseModelFile(FormatModelFile({(*network)->settings()})).value();
+  const FeatureEncoder encoder(exported.settings.features.value(), 1 << 30);
+  const Field& field = encoder.fields().front();
+  return field.is_canonical ? GetCanonicalForm(text, field.category_rules) : std::string(text);
+}
+
+TEST(CategoriesTest, BooleanLettersAreBooleansFromDefaultsVersion5) {
+  EXPECT_EQ(GetFormInModel(5, "", "t"), "true");
+  EXPECT_EQ(GetFormInModel(5, "", " f"), "false");
+  EXPECT_EQ(GetFormInModel(5, "", "F"), "F");
+  EXPECT_EQ(GetFormInModel(5, "verbatim = ['a']", "f"), "f");
+  EXPECT_EQ(GetFormInModel(4, "", "f"), "f");
+}
+
+TEST(CategoriesTest, TrailingZerosNeedADeclarationFromDefaultsVersion5) {
+  EXPECT_THAT(GetFormInModel(5, "", "1.10"), testing::HasSubstr("features.decimal"));
+  EXPECT_EQ(GetFormInModel(5, "", "1.1"), "1.1");
+  EXPECT_EQ(GetFormInModel(5, "", "1002.00"), "1002");
+  EXPECT_EQ(GetFormInModel(5, "decimal = ['a']", "1.10"), "1.1");
+  EXPECT_EQ(GetFormInModel(5, "verbatim = ['a']", "1.10"), "1.10");
+  EXPECT_EQ(GetFormInModel(4, "", "1.10"), "1.1");
+  EXPECT_THAT(GetFormInModel(5, "decimal = ['a']\nverbatim = ['a']", ""),
+              testing::HasSubstr("both verbatim and decimal"));
+  EXPECT_THAT(GetFormInModel(5, "numeric = ['b']\ndecimal = ['b']", ""),
+              testing::HasSubstr("not categorical"));
 }
 
 TEST(CategoriesTest, FirstDefaultsVersionHashesTheSpelling) {

@@ -125,7 +125,8 @@ TEST(FeatureSettingsTest, EachKeyChangesTheFingerprint) {
 
 TEST(FeatureSettingsTest, Version2KeepsItsUpdateRules) {
   EXPECT_EQ(ParseModel("", 2).value()->GetFingerprint(),
-            ParseModel("[training]\nbase_rate_bias = false\ndense_adagrad = false\n"
+            ParseModel("strict_categories = false\n"
+                       "[training]\nbase_rate_bias = false\ndense_adagrad = false\n"
                        "square_sum_decay = 0\nrelative_regulation = false")
                 .value()
                 ->GetFingerprint());

@@ -2,6 +2,8 @@
 
 import bisect
 import itertools
+import json
+import re
 import struct
 from datetime import datetime
 
@@ -63,6 +65,20 @@ class ExactEncoder:
                 inputs.append((self._linear_inputs, key, cross["weight"]))
         return [(ids[key % len(ids)], round_to_float32(value)) for ids, key, value in inputs]
 
+    def _canonicalize_category(self, name, value):
+        """Covers booleans and positive fractions. Other text must be canonical."""
+        text = json.dumps(value) if isinstance(value, bool) else str(value)
+        features = self._features
+        if not features["canonical_categories"] or name in features.get("verbatim", []):
+            return text
+        is_strict = features.get("strict_categories", False)
+        if re.fullmatch(r"(0|[1-9]\d*)\.\d+", text):
+            number = text.rstrip("0").rstrip(".")
+            is_ambiguous = "." in number and number != text
+            assert not (is_ambiguous and is_strict and name not in features.get("decimal", []))
+            return number
+        return {"t": "true", "f": "false"}.get(text, text) if is_strict else text
+
     def _append_field(self, name, value, inputs):
         """Appends triples of an id range, a hash and a value. Returns the field's cross key."""
         seed = hash_bytes(name.encode())
@@ -92,6 +108,6 @@ class ExactEncoder:
             (bits,) = struct.unpack("<Q", struct.pack("<d", value + 0.0))  # Maps -0 to 0.
             keys = [hash_bytes(struct.pack("<Q", bits >> 50), seed)]
         else:
-            keys = [hash_bytes(str(value).encode(), seed)]
+            keys = [hash_bytes(self._canonicalize_category(name, value).encode(), seed)]
         inputs += [(self._connected_inputs, key, weight) for key in keys]
         return keys[-1]

@@ -14,6 +14,8 @@ from harness.cluster import Cluster
 from harness.processes import run_neurocut
 from request_rows import Content
 
+SHOP_SPELLINGS = [["t", True], ["f", False], ["7.0", "7"], ["s3"], ["s4"], ["s5"]]
+
 
 def generate_content(generator, row_count):
     rows, labels = [], []
@@ -21,7 +23,7 @@ def generate_content(generator, row_count):
         shop, hour = generator.randrange(6), generator.randrange(24)
         amount = round(generator.lognormvariate(3, 1), 2)
         row = {
-            "shop": f"s{shop}",
+            "shop": generator.choice(SHOP_SPELLINGS[shop]),
             "time": f"2024-03-{generator.randint(1, 31):02}T{hour:02}:30:00",
             "amount": amount,
             "tip": generator.choice([0, 0, 0.1, round(generator.random(), 2)]),

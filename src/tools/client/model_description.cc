@@ -31,7 +31,7 @@ StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client) {
   description.defaults_version = model::ReadDefaultsVersion(reader, model::kFirstDefaultsVersion);
   description.max_visits_per_row = reader.ReadInteger("network.max_visits_per_row", 1, INT64_MAX)
                                        .value_or(description.max_visits_per_row);
-  auto features = model::ReadFeatureSettings(reader, model::kLatestDefaultsVersion);
+  auto features = model::ReadFeatureSettings(reader, description.defaults_version);
   if (features && description.features) {
     RETURN_IF_ERROR(model::ValidateFeatureSettings(*features, description.input_count));
     features->has_canonical_categories = description.features->has_canonical_categories;

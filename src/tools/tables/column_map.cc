@@ -9,6 +9,7 @@
 
 #include "api/http/json_text.h"
 #include "model/categories.h"
+#include "model/feature_settings.h"
 #include "model/timestamps.h"
 #include "tools/tables/cell_text.h"
 #include "tools/tables/row_identity.h"
@@ -227,7 +228,9 @@ Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row)
     // A gateway would reject the category too, but only after earlier rows were applied.
     if (!model::IsTriviallyCanonical(text) && options_.features.IsCanonical(names_[slot])) {
       std::string buffer;
-      RETURN_IF_ERROR(model::CanonicalizeCategory(text, buffer).status());
+      RETURN_IF_ERROR(model::CanonicalizeCategory(
+                          text, buffer, model::GetCategoryRules(options_.features, names_[slot]))
+                          .status());
     }
     row.values[slot] = text;
   }
