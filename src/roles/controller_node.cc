@@ -395,8 +395,8 @@ TimePoint ControllerNode::AdvanceConnectivity() {
       log_.head() == nullptr ? wire::Record::default_instance() : *log_.head();
   if (!coordinator_)
     return connectivity_.Advance(head, head.state(), runtime::ServerSet(head.view()));
-  const training::Membership& membership = coordinator_->membership();
-  return connectivity_.Advance(head, membership.state(), membership.view());
+  const training::ReplicaTracker& replicas = coordinator_->replicas();
+  return connectivity_.Advance(head, replicas.state(), replicas.view());
 }
 
 TimePoint ControllerNode::Advance() {
@@ -418,6 +418,10 @@ TimePoint ControllerNode::Advance() {
   return std::min({coordinator_time, election_.Advance(), repairer_.Advance(open_segments),
                    retained_log_repairer_.Advance(election_.is_caught_up()), environment_.Advance(),
                    connectivity_time, next_heartbeat_time_});
+}
+
+void ControllerNode::CheckInvariants() const {
+  if (coordinator_) coordinator_->CheckInvariants();
 }
 
 }  // namespace neurocut::roles

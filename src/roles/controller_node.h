@@ -45,6 +45,7 @@ class ControllerNode final : public runtime::Node {
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;
   TimePoint Advance() override;
+  void CheckInvariants() const override;
 
  private:
   bool CheckHistory(NodeId sender, const wire::Envelope& message);

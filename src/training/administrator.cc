@@ -28,8 +28,8 @@ Administrator::Administrator(Parts parts, SnapshotOptions options)
       snapshot_interval_(options.interval),
       start_time_(parts.environment.GetTime()),
       requests_(parts.environment),
-      snapshots_(parts.environment, parts.membership, parts.reports, options.budget_bytes),
-      copies_(parts.environment, parts.membership, parts.reports, parts.checkpoints) {}
+      snapshots_(parts.environment, parts.replicas, parts.reports, options.budget_bytes),
+      copies_(parts.environment, parts.replicas, parts.reports, parts.checkpoints) {}
 
 const RollbackDriver* Administrator::FindReadyRollback() const {
   return rollback_ && rollback_->is_ready() ? &*rollback_ : nullptr;
@@ -185,9 +185,9 @@ StatusOr<wire::Record> Administrator::CheckRollback(const Request& request,
                      "another",
                      snapshot.version());
   }
-  const std::optional<PartitionId> partition = parts_.membership.FindUnavailable(snapshot.state());
+  const std::optional<PartitionId> partition = inventory_.FindUnavailable(snapshot.state());
   // A server that is down may return with a copy.
-  if (snapshot.state() == head.state() || !partition || !parts_.membership.AreAllReporting()) {
+  if (snapshot.state() == head.state() || !partition || !parts_.replicas.AreAllReporting()) {
     return snapshot;
   }
   return MakeError(StatusCode::kDataLoss,
@@ -256,14 +256,14 @@ bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record&
   }
   StatusOr<wire::Record> snapshot = CheckRollback(entry.request, head);
   if (!snapshot.ok() || snapshot->state() == head.state()) return true;
-  if (!parts_.membership.ListUnderReplicated(snapshot->state()).empty()) {
+  if (!inventory_.ListUnderReplicated(snapshot->state()).empty()) {
     entry.pending_reason = RollbackDriver::kTooFewCopiesReason;
   } else if (const wire::StateId* state = FindUnscrubbedSnapshot(head)) {
     entry.pending_reason =
         "it waits for every server to scrub the memory that computed the newest snapshot";
     awaited_scrub_version_ = state->version();
   } else if (HaveServersReported()) {
-    rollback_.emplace(parts_.environment, parts_.membership, parts_.reports, parts_.recovery,
+    rollback_.emplace(parts_.environment, parts_.replicas, parts_.reports, parts_.recovery,
                       entry.request, *std::move(snapshot), allocate_attempt_id());
     UpdatePauses();
   }

@@ -7,6 +7,7 @@
 #include "replication/log_replica.h"
 #include "training/admin_queue.h"
 #include "training/batch_queue.h"
+#include "training/checkpoint_inventory.h"
 #include "training/copy_planner.h"
 #include "training/rollback_driver.h"
 #include "training/snapshot_planner.h"
@@ -24,7 +25,7 @@ class Administrator {
     const model::ModelSettings& settings;
     const replication::LogReplica& log;
     const replication::ReportTable& reports;
-    Membership& membership;
+    ReplicaTracker& replicas;
     CheckpointPlanner& checkpoints;
     Recovery& recovery;
     BatchQueue& batches;
@@ -89,6 +90,7 @@ class Administrator {
   void UpdatePauses();
 
   const Parts parts_;
+  const CheckpointInventory inventory_{parts_.environment.topology(), parts_.replicas};
   const Duration snapshot_interval_;
   const TimePoint start_time_;
   AdminQueue requests_;

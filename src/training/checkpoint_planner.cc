@@ -27,9 +27,9 @@ bool HaveDifferentFiles(const wire::ServerStatus* writer, const wire::ServerStat
 }  // namespace
 
 CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
-                                     const Membership& membership, Duration interval)
+                                     const ReplicaTracker& replicas, Duration interval)
     : environment_(environment),
-      membership_(membership),
+      replicas_(replicas),
       interval_(interval),
       writers_(environment.topology().partition_count),
       contact_times_(environment.topology().server_count(), environment.GetTime()),
@@ -43,14 +43,14 @@ CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
 }
 
 bool CheckpointPlanner::HasWorkingDisk(NodeId server, bool accepts_stalled_disk) const {
-  const wire::ServerStatus* status = membership_.FindStatus(server);
+  const wire::ServerStatus* status = replicas_.FindStatus(server);
   return status != nullptr && !status->has_disk_error() &&
          (accepts_stalled_disk || !status->failures().is_disk_stalled());
 }
 
 std::vector<NodeId> CheckpointPlanner::ChooseWriters(PartitionId partition) const {
   const std::vector<NodeId> members =
-      membership_.view().ListGroupMembers(environment_.topology(), partition);
+      replicas_.view().ListGroupMembers(environment_.topology(), partition);
   std::vector<NodeId> writers;
   std::set<uint32_t> domains;
   uint32_t working_count = 0;
@@ -58,7 +58,7 @@ std::vector<NodeId> CheckpointPlanner::ChooseWriters(PartitionId partition) cons
     // A server with a disk error always writes, since only that can show that the disk works again.
     if (HasWorkingDisk(member)) {
       const bool adds_domain =
-          domains.size() < membership_.required_domain_count() &&
+          domains.size() < inventory_.required_domain_count() &&
           domains.insert(environment_.topology().failure_domains[member.value()]).second;
       if (++working_count > kWriterCount && !adds_domain) continue;
     }
@@ -79,7 +79,7 @@ bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state) con
   for (PartitionId partition; partition.value() < environment_.topology().partition_count;
        partition = partition.GetNext()) {
     for (const NodeId writer : writers_[partition.value()]) {
-      if (HasWorkingDisk(writer) && !membership_.HoldsCheckpoint(writer, partition, state)) {
+      if (HasWorkingDisk(writer) && !inventory_.HoldsCheckpoint(writer, partition, state)) {
         return true;
       }
     }
@@ -95,18 +95,18 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
   const uint64_t min_version = requires_scrub ? version : 0;
   std::vector<std::vector<NodeId>> holders;  // By partition. Needed only after a disk error.
   const auto get_holders = [&](PartitionId partition) -> const std::vector<NodeId>& {
-    if (holders.empty()) holders = std::move(membership_.ListHolders({checkpoint.state()}).front());
+    if (holders.empty()) holders = std::move(inventory_.ListHolders({checkpoint.state()}).front());
     return holders[partition.value()];
   };
   for (PartitionId partition; partition.value() < topology.partition_count;
        partition = partition.GetNext()) {
     const auto is_checkpoint_replica = [&](NodeId server) {
-      const wire::ServerStatus* status = membership_.FindStatus(server);
+      const wire::ServerStatus* status = replicas_.FindStatus(server);
       if (status == nullptr || status->scrubbed_checkpoint_version() < min_version ||
           std::ranges::count(status->own_checkpoint_versions(), version) == 0) {
         return false;
       }
-      return membership_.HoldsCheckpoint(server, partition, checkpoint.state()) ||
+      return inventory_.HoldsCheckpoint(server, partition, checkpoint.state()) ||
              (std::ranges::count(status->sent_checkpoint_versions(), version) != 0 &&
               !get_holders(partition).empty());
     };
@@ -121,10 +121,10 @@ bool CheckpointPlanner::PrecedesSuspectSteps(const wire::StateId& state) const {
       std::max(kAbsenceIntervalCount * interval_, environment_.tuning().stability_window);
   for (NodeId server; server.value() < environment_.topology().server_count();
        server = server.GetNext()) {
-    const wire::ServerStatus* status = membership_.FindStatus(server);
+    const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status != nullptr && status->suspicion_id() != 0) return false;
     if (cleared_versions_[server.value()] >= state.version()) continue;
-    if (!membership_.view().Contains(server) &&
+    if (!replicas_.view().Contains(server) &&
         environment_.GetTime() - contact_times_[server.value()] > absence_timeout) {
       continue;
     }
@@ -147,7 +147,7 @@ bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partition
     const bool has_working_disk =
         std::ranges::any_of(members, [this](NodeId server) { return HasWorkingDisk(server); });
     return std::ranges::any_of(members, [&](NodeId server) {
-      const wire::ServerStatus* status = membership_.FindStatus(server);
+      const wire::ServerStatus* status = replicas_.FindStatus(server);
       return status != nullptr && status->is_writing_checkpoint() &&
              !(status->failures().is_disk_stalled() && has_working_disk);
     });
@@ -158,16 +158,16 @@ bool CheckpointPlanner::RunsInRequiredDomains() const {
   std::vector<NodeId> servers;
   for (NodeId server; server.value() < environment_.topology().server_count();
        server = server.GetNext()) {
-    if (membership_.FindStatus(server) != nullptr) servers.push_back(server);
+    if (replicas_.FindStatus(server) != nullptr) servers.push_back(server);
   }
-  return membership_.SpansRequiredDomains(servers);
+  return inventory_.SpansRequiredDomains(servers);
 }
 
 void CheckpointPlanner::Advance(const wire::Record& head) {
   const TimePoint now = environment_.GetTime();
   for (NodeId server; server.value() < contact_times_.size(); server = server.GetNext()) {
-    const bool is_in_view = membership_.view().Contains(server);
-    const wire::ServerStatus* status = membership_.FindStatus(server);
+    const bool is_in_view = replicas_.view().Contains(server);
+    const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status != nullptr && status->suspicion_id() == 0) {
       uint64_t& cleared_version = cleared_versions_[server.value()];
       cleared_version = std::max(cleared_version, status->scrubbed_state_version());
@@ -178,7 +178,7 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
     }
     // A later process has nothing to check, and a restart loop must not prolong the wait.
     if (is_in_view || (status != nullptr && status->timestamp().incarnation() == incarnation &&
-                       membership_.links().AreConnected(environment_.self(), server))) {
+                       replicas_.links().AreConnected(environment_.self(), server))) {
       contact_times_[server.value()] = now;
     }
   }
@@ -191,7 +191,7 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
     return;
   }
   const std::vector<PartitionId> under_replicated =
-      membership_.ListUnderReplicated(target_->state());
+      inventory_.ListUnderReplicated(target_->state());
   if (is_target_committed_) {
     // A copy that was lost with a disk is replaced at once, by a checkpoint of the present state.
     if (now - target_time_ >= interval_ || Version(target_->version()) < requested_version_ ||
@@ -282,12 +282,12 @@ std::vector<NodeId> CheckpointPlanner::ListCheckpointReplicas(PartitionId partit
 bool CheckpointPlanner::IsTargetFileReplicated(NodeId writer) const {
   const PartitionId partition = environment_.topology().GetPartition(writer);
   std::vector<NodeId> holders =
-      membership_.ListHolders({target_->state()}).front()[partition.value()];
+      inventory_.ListHolders({target_->state()}).front()[partition.value()];
   std::erase_if(holders, [&](NodeId holder) {
-    return HaveDifferentFiles(membership_.FindStatus(writer), *membership_.FindStatus(holder),
+    return HaveDifferentFiles(replicas_.FindStatus(writer), *replicas_.FindStatus(holder),
                               partition, target_->state());
   });
-  return membership_.SpansRequiredDomains(holders);
+  return inventory_.SpansRequiredDomains(holders);
 }
 
 void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
@@ -301,13 +301,13 @@ void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
   if (members.empty() || members.front() != server) return;
   for (const NodeId remote_replica : ChooseRemoteReplicas(members)) {
     const bool has_copy =
-        has_target && membership_.HoldsCheckpoint(remote_replica, partition, target_->state());
+        has_target && inventory_.HoldsCheckpoint(remote_replica, partition, target_->state());
     // A member of the group loads or rewrites its file when it returns to the view.
     if (has_copy && topology.GetPartition(remote_replica) == partition) continue;
     // Neither a scrub nor a load of the writer's file shows that another stream was intact.
     const bool has_other_file =
         has_copy &&
-        HaveDifferentFiles(membership_.FindStatus(server), *membership_.FindStatus(remote_replica),
+        HaveDifferentFiles(replicas_.FindStatus(server), *replicas_.FindStatus(remote_replica),
                            partition, target_->state());
     // A substitute got the writer's file while this replica was down.
     if (has_other_file && IsTargetFileReplicated(server)) continue;
@@ -332,13 +332,13 @@ std::vector<NodeId> CheckpointPlanner::ChooseRemoteReplicas(
   const NodeId search_start =
       remote_replica_search_starts_[topology.GetPartition(members.front()).value()];
   std::vector<NodeId> remote_replicas;
-  for (uint32_t offset = 1; offset <= 2 * topology.server_count() &&
-                            domains.size() < membership_.required_domain_count();
+  for (uint32_t offset = 1;
+       offset <= 2 * topology.server_count() && domains.size() < inventory_.required_domain_count();
        ++offset) {
     const NodeId remote_replica((search_start.value() + offset) % topology.server_count());
     accepts_stalled_disk = offset > topology.server_count();  // As a last resort.
     if (std::ranges::count(members, remote_replica) == 0 &&
-        membership_.links().AreConnected(members.front(), remote_replica) &&
+        replicas_.links().AreConnected(members.front(), remote_replica) &&
         adds_domain(remote_replica)) {
       remote_replicas.push_back(remote_replica);
     }

@@ -4,7 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "training/membership.h"
+#include "training/checkpoint_inventory.h"
+#include "training/replica_tracker.h"
 
 namespace neurocut::training {
 
@@ -20,7 +21,7 @@ class CheckpointPlanner {
   static constexpr uint32_t kWriterCount = 3;
 
   // The reference arguments must outlive this object.
-  CheckpointPlanner(runtime::Environment& environment, const Membership& membership,
+  CheckpointPlanner(runtime::Environment& environment, const ReplicaTracker& replicas,
                     Duration interval);
 
   // Chooses the writers from the present view and disks. The other methods use this choice.
@@ -69,7 +70,8 @@ class CheckpointPlanner {
   void ReplaceRemoteReplicas(PartitionId partition);
 
   runtime::Environment& environment_;
-  const Membership& membership_;
+  const ReplicaTracker& replicas_;
+  const CheckpointInventory inventory_{environment_.topology(), replicas_};
   const Duration interval_;
   std::vector<std::vector<NodeId>> writers_;  // By partition.
   // By server, when it was last in the view, or reporting and connected to this coordinator.

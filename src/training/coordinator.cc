@@ -34,29 +34,29 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
       reports_(connectivity.reports()),
       epoch_(election.locator().epoch()),
       start_time_(environment.GetTime()),
-      membership_(environment, connectivity),
+      replicas_(environment, connectivity),
       roles_(environment.topology(), environment.tuning()),
       weights_(environment.topology(), roles_),
       estimator_(environment.tuning()),
       queue_(environment, log.applied_batch_table(), estimator_),
       sizer_(environment),
       failure_classifier_(environment),
-      checkpoints_(environment, membership_, checkpoint_interval),
-      recovery_(environment, log, membership_, connectivity, estimator_),
-      admin_({environment, settings, log, connectivity.reports(), membership_, checkpoints_,
+      checkpoints_(environment, replicas_, checkpoint_interval),
+      recovery_(environment, log, replicas_, connectivity, estimator_),
+      admin_({environment, settings, log, connectivity.reports(), replicas_, checkpoints_,
               recovery_, queue_},
              snapshot_options),
-      desired_states_(environment.topology(), epoch_, membership_, roles_, checkpoints_, recovery_,
+      desired_states_(environment.topology(), epoch_, replicas_, roles_, checkpoints_, recovery_,
                       admin_),
-      reporter_(environment, membership_, checkpoints_, recovery_, peers, connectivity.reports(),
+      reporter_(environment, replicas_, checkpoints_, recovery_, peers, connectivity.reports(),
                 log),
       initial_elapsed_ms_(log.head() == nullptr ? 0 : log.head()->elapsed_ms()),
       last_uncovered_time_(start_time_) {
   if (log.head() == nullptr) {
-    membership_.Reset(runtime::MakeInitialState(settings), {});
+    replicas_.Reset(runtime::MakeInitialState(settings), {});
   } else {
     head_ = *log.head();
-    membership_.Reset(head_->state(), runtime::ServerSet(head_->view()));
+    replicas_.Reset(head_->state(), runtime::ServerSet(head_->view()));
     sizer_.ResumeFrom(head_->step_row_limit());
   }
   environment.Log(runtime::Severity::kInfo, fmt::format("coordinating epoch {}", epoch_.value()));
@@ -92,8 +92,8 @@ void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
   if (attempt_) attempt_->HandleProgress(server, status.attempt_progress());
   full_history_servers_.erase(server);
   if (status.attempt_progress().is_history_full()) full_history_servers_.insert(server);
-  membership_.HandleStatus(server, std::move(status));
-  if (reports_.IsPreviousStatusLost(server) && membership_.view().Contains(server))
+  replicas_.HandleStatus(server, std::move(status));
+  if (reports_.IsPreviousStatusLost(server) && replicas_.view().Contains(server))
     failure_classifier_.ObserveNetworkFault();
   failure_classifier_.ObserveStatus(server, timestamp);
   environment_.Send(
@@ -129,7 +129,7 @@ TimePoint Coordinator::Advance() {
   if (environment_.GetTime() >= next_supervision_time_) Supervise();
   TimePoint deadline = std::min({next_supervision_time_, renewal_time, AdvanceAttempt()});
   if (!election_.is_coordinator() || committing_ || !head_ || recovery_.is_restoring() ||
-      !membership_.is_every_partition_covered()) {
+      !replicas_.is_every_partition_covered()) {
     return deadline;
   }
   return std::min(deadline, recovery_.is_active() ? AdvanceReplay() : AdvanceStep());
@@ -142,13 +142,13 @@ void Coordinator::Supervise() {
   next_supervision_time_ = now + std::max(environment_.tuning().heartbeat_interval,
                                           environment_.tuning().GetStatusInterval(topology) /
                                               kSupervisionsPerStatusInterval);
-  membership_.ExcludeUnreachableServers();
-  if (!attempt_) membership_.AdmitServers();
+  replicas_.ExcludeUnreachableServers();
+  if (!attempt_) replicas_.AdmitServers();
   checkpoints_.UpdateWriters();
   if (!head_) return CommitFirstRecordIfReady();
   if (recovery_.Supervise(*head_)) attempt_.reset();
   admin_.Supervise(*head_);
-  if (membership_.is_every_partition_covered() && !recovery_.is_active()) {
+  if (replicas_.is_every_partition_covered() && !recovery_.is_active()) {
     checkpoints_.Advance(*head_);
   }
 }
@@ -158,16 +158,16 @@ TimePoint Coordinator::AdvanceAttempt() {
   if (!attempt_) return kDistantFuture;
   const TimePoint deadline = attempt_->Advance();
   if (const auto failure = attempt_->TakeFollowerFailure()) ExcludeSuspects(*failure);
-  if (const uint64_t count = membership_.view_change_count();
+  if (const uint64_t count = replicas_.view_change_count();
       std::exchange(handled_view_change_count_, count) != count) {
-    attempt_->RetainServers(membership_.GetNextView());
+    attempt_->RetainServers(replicas_.GetNextView());
   }
   const TimePoint now = environment_.GetTime();
   const Duration progress_timeout =
       environment_.tuning().progress_timeout * (recovery_.is_active() ? timeout_scale_ : 1);
   if (attempt_->phase() == Phase::kFailed) {
     HandleFailedAttempt(attempt_->failure());
-  } else if (!membership_.is_every_partition_covered()) {
+  } else if (!replicas_.is_every_partition_covered()) {
     attempt_.reset();
   } else if (attempt_->phase() == Phase::kPrepared) {
     return kDistantFuture;
@@ -179,12 +179,12 @@ TimePoint Coordinator::AdvanceAttempt() {
   } else {
     return deadline;
   }
-  membership_.AdmitServers();
+  replicas_.AdmitServers();
   return kDistantFuture;
 }
 
 void Coordinator::ExcludeSuspects(const AttemptFailure& failure) {
-  membership_.Exclude(failure.suspects, failure.reason);
+  replicas_.Exclude(failure.suspects, failure.reason);
   last_exclusion_time_ = environment_.GetTime();
   for (const NodeId server : failure.link_ends) broken_link_times_[server] = last_exclusion_time_;
 }
@@ -206,7 +206,7 @@ void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
   const bool has_new_batches = !recovery_.is_active() && !step_.empty();
   const FailureClassifier::Diagnosis diagnosis =
       !has_new_batches ? FailureClassifier::Diagnosis{.are_suspects_faulty = true}
-                       : failure_classifier_.ClassifyFailure(failure, membership_.view());
+                       : failure_classifier_.ClassifyFailure(failure, replicas_.view());
   if (diagnosis.are_suspects_faulty) {
     ExcludeSuspects(failure);
     if (failure.suspects.empty()) {
@@ -236,7 +236,7 @@ void Coordinator::HandleOverMemoryBudget(const AttemptFailure& failure) {
   if (!step_.front().rejection.empty()) return;
   const runtime::Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(failure.suspects.front());
-  if (membership_.view().ListGroupMembers(topology, partition).size() ==
+  if (replicas_.view().ListGroupMembers(topology, partition).size() ==
       topology.GetReplicaCount(partition)) {
     step_.front().rejection = failure.reason;
     return;
@@ -275,17 +275,17 @@ wire::AttemptId Coordinator::AllocateAttemptId() {
 }
 
 void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> batches) {
-  NEUROCUT_CHECK(!attempt_ && base.state() == membership_.state());
-  membership_.AdmitServers();
+  NEUROCUT_CHECK(!attempt_ && base.state() == replicas_.state());
+  replicas_.AdmitServers();
   // Training beside scoring lengthens the tail, so scorers train only when the trainers need it.
   const bool uses_scorers = environment_.tuning().trainer_mode == runtime::TrainerMode::kOverflow &&
                             sizer_.IsLargeStep(SumSizes(batches));
   AttemptPlan plan{.id = AllocateAttemptId(),
                    .base = base,
                    .batches = batches,
-                   .view = membership_.view(),
+                   .view = replicas_.view(),
                    .routers = roles_.training_routers(),
-                   .server_weights = weights_.EncodeWeights(membership_.view(), uses_scorers),
+                   .server_weights = weights_.EncodeWeights(replicas_.view(), uses_scorers),
                    .timeout_scale = timeout_scale_,
                    .last_commit_time = last_commit_time_,
                    .is_replay = recovery_.is_active(),
@@ -305,16 +305,16 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
     plan.router_positions.push_back(roles_.GetPosition(router));
   attempt_.emplace(environment_, settings_, std::move(plan));
   confirmation_deadline_.reset();
-  failure_classifier_.ObserveAttemptStart(membership_.view());
+  failure_classifier_.ObserveAttemptStart(replicas_.view());
 }
 
 void Coordinator::StartPreparing(const wire::StateId* replayed_state) {
   wire::StateId next_state;
   next_state.set_version(head_->version() + 1);
   *next_state.mutable_attempt() = attempt_->plan().id;
-  if (!attempt_->plan().rollback_id) membership_.ChooseJoiners();
+  if (!attempt_->plan().rollback_id) replicas_.ChooseJoiners();
   attempt_->StartPreparing(replayed_state != nullptr ? *replayed_state : next_state,
-                           membership_.GetNextView());
+                           replicas_.GetNextView());
 }
 
 // Such a step cannot be split, or would be split without knowing which batch is the large one. One
@@ -326,7 +326,7 @@ bool Coordinator::IsStepLarge() const {
 
 bool Coordinator::IsHistoryFull() const {
   return std::ranges::any_of(full_history_servers_,
-                             [this](NodeId server) { return membership_.view().Contains(server); });
+                             [this](NodeId server) { return replicas_.view().Contains(server); });
 }
 
 TimePoint Coordinator::AdvanceReplay() {
@@ -351,8 +351,8 @@ TimePoint Coordinator::AdvanceReplay() {
   attempt_.reset();
   if (!*is_accepted) return environment_.GetTime();
   failed_attempt_count_ = 0;
-  membership_.FinishAttempt(step->record.state());
-  membership_.StartAdmissionDelays();
+  replicas_.FinishAttempt(step->record.state());
+  replicas_.StartAdmissionDelays();
   recovery_.FinishStep(*head_);
   return environment_.GetTime();
 }
@@ -374,7 +374,7 @@ TimePoint Coordinator::AdvanceStep() {
         head_->version() - head_->previous_checkpoint().version() >= kExhaustedLogVersionCount) {
       return kDistantFuture;
     }
-    const bool is_control_interval = !failure_classifier_.DecideBatchStart(membership_.view());
+    const bool is_control_interval = !failure_classifier_.DecideBatchStart(replicas_.view());
     if (is_control_interval) {
       // With the scaled timeouts, one lost message of the next attempt would stop commits.
       timeout_scale_ = 1;
@@ -393,7 +393,7 @@ TimePoint Coordinator::AdvanceStep() {
     step_start_time_ = now;
   }
   if (step_.empty()) {
-    membership_.AdmitServers();
+    replicas_.AdmitServers();
     Commit(MakeNextRecord());
   } else if (!attempt_) {
     StartAttempt(*head_, step_);
@@ -420,9 +420,9 @@ TimePoint Coordinator::KeepVersionFresh() {
                      attempt_->start_time() + environment_.tuning().target_step_duration);
   if (environment_.GetTime() < due_time) return due_time;
   const bool is_stalled =
-      attempt_->progress_time() <= fresh_time && !membership_.HasReturnedServers();
+      attempt_->progress_time() <= fresh_time && !replicas_.HasReturnedServers();
   if (is_stalled || !MayCommit()) return kDistantFuture;
-  membership_.ChooseReturnedServers();
+  replicas_.ChooseReturnedServers();
   const Version next_version(head_->version() + 1);
   if (std::ranges::min_element(step_, {}, &LoggedBatch::last_version)->last_version <=
       next_version) {

@@ -14,8 +14,8 @@
 #include "training/checkpoint_planner.h"
 #include "training/desired_state_builder.h"
 #include "training/failure_classifier.h"
-#include "training/membership.h"
 #include "training/recovery.h"
+#include "training/replica_tracker.h"
 #include "training/report_queue.h"
 #include "training/reporter.h"
 #include "training/segment_renewer.h"
@@ -43,12 +43,13 @@ class Coordinator {
               SnapshotOptions snapshot_options);
 
   Epoch epoch() const { return epoch_; }
-  const Membership& membership() const { return membership_; }
+  const ReplicaTracker& replicas() const { return replicas_; }
   std::vector<runtime::SegmentKey> ListOpenSegments() const { return ListSegments(step_); }
 
   void HandleMessage(NodeId sender, wire::Envelope& message);
   void HandleLinkFailure(NodeId peer);
   TimePoint Advance();
+  void CheckInvariants() const { replicas_.CheckInvariants(); }
 
  private:
   void HandleStatus(NodeId server, wire::ServerStatus status);
@@ -97,7 +98,7 @@ class Coordinator {
   const Epoch epoch_;
   const TimePoint start_time_;
 
-  Membership membership_;
+  ReplicaTracker replicas_;
   const dataflow::RoleAssignment roles_;
   dataflow::ReplicaWeights weights_;
   dataflow::WorkEstimator estimator_;
@@ -110,7 +111,7 @@ class Coordinator {
   Administrator admin_;
   DesiredStateBuilder desired_states_;
   Reporter reporter_;
-  ReportQueue report_queries_{environment_, membership_, peers_};
+  ReportQueue report_queries_{environment_, replicas_, peers_};
 
   std::optional<wire::Record> head_;        // The last committed record.
   std::optional<wire::Record> committing_;  // Its successor, while the outcome is unknown.

@@ -25,18 +25,18 @@ void NotifyGateways(runtime::Environment& environment, const wire::Record& recor
 void Coordinator::CommitFirstRecordIfReady() {
   const runtime::Topology& topology = environment_.topology();
   const TimePoint now = environment_.GetTime();
-  if (!membership_.is_every_partition_covered()) {
+  if (!replicas_.is_every_partition_covered()) {
     last_uncovered_time_ = now;
     return;
   }
-  if (membership_.view().ListServers().size() < topology.server_count() &&
+  if (replicas_.view().ListServers().size() < topology.server_count() &&
       now - last_uncovered_time_ < environment_.tuning().startup_timeout) {
     return;
   }
   model::Digest digest = 0;
   for (uint32_t index = 0; index < topology.partition_count; ++index) {
-    const wire::ServerStatus* status = membership_.FindStatus(
-        membership_.view().ListGroupMembers(topology, PartitionId(index)).front());
+    const wire::ServerStatus* status = replicas_.FindStatus(
+        replicas_.view().ListGroupMembers(topology, PartitionId(index)).front());
     if (status == nullptr || !status->has_state()) return;
     digest += status->digest();
   }
@@ -159,9 +159,8 @@ void Coordinator::Commit(wire::Record record) {
   record.set_coordinator(environment_.self().value());
   record.set_arithmetic_version(model::kArithmeticVersion);
   // A joiner holds no state until the attempt's result.
-  const bool has_new_state = record.state() != membership_.state();
-  record.set_view(
-      (has_new_state ? membership_.GetNextView() : membership_.GetScoringView()).bytes());
+  const bool has_new_state = record.state() != replicas_.state();
+  record.set_view((has_new_state ? replicas_.GetNextView() : replicas_.GetScoringView()).bytes());
   record.clear_format_1_roster();
   record.set_step_row_limit(sizer_.capacity());
   record.set_is_log_full(peers_.GetMajorityLogSpace() != wire::Heartbeat::SUFFICIENT);
@@ -179,14 +178,14 @@ void Coordinator::FinishCommit() {
   head_ = std::exchange(committing_, std::nullopt);
   last_commit_time_ = environment_.GetTime();
   // The view only shrinks until a step commits, or servers that fail in turn could prevent that.
-  if (step_.empty() || head_->state() != membership_.state()) membership_.StartAdmissionDelays();
+  if (step_.empty() || head_->state() != replicas_.state()) replicas_.StartAdmissionDelays();
   reporter_.ObserveCommitEnd(Version(head_->version()));
   admin_.ObserveCommitEnd(*head_);
   if (attempt_) attempt_->set_last_commit_time(last_commit_time_);
-  if (head_->state() == membership_.state()) return;
+  if (head_->state() == replicas_.state()) return;
   if (recovery_.is_active()) recovery_.FinishCorrection(*head_);
   NotifyGateways(environment_, *head_);
-  membership_.FinishAttempt(head_->state());
+  replicas_.FinishAttempt(head_->state());
   if (step_.empty()) return attempt_.reset();
   for (const LoggedBatch& batch : step_) queue_.AnswerBatch(batch);
   reporter_.ObserveStep(attempt_->result().summary, last_commit_time_ - step_start_time_);

@@ -42,7 +42,7 @@ void CopyPlanner::CheckNextState(const wire::AdminState& state, const wire::Reco
 void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
                              const std::vector<NodeId>& holders, bool is_snapshot) {
   // The fallback is soon replaced, so it gets only the copies that a complete checkpoint needs.
-  if (!is_snapshot && membership_.SpansRequiredDomains(holders)) return;
+  if (!is_snapshot && inventory_.SpansRequiredDomains(holders)) return;
   const auto make_location = [&](const std::vector<NodeId>& sources) {
     wire::CheckpointLocation location;
     location.set_partition(partition.value());
@@ -60,14 +60,14 @@ void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
     (is_regular ? regular_holders : stand_ins).push_back(holder);
   }
   if (regular_holders.size() >= servers.size() &&
-      membership_.SpansRequiredDomains(regular_holders)) {
+      inventory_.SpansRequiredDomains(regular_holders)) {
     for (const NodeId server : stand_ins) {
       surplus_copies_[server].push_back(make_location(regular_holders));
     }
     return;
   }
   for (const NodeId server : servers) {
-    if (membership_.HoldsCheckpoint(server, partition, state)) continue;
+    if (inventory_.HoldsCheckpoint(server, partition, state)) continue;
     const std::vector<NodeId> sources = reports_.links().SelectConnected(server, holders);
     if (!sources.empty()) missing_copies_[server].push_back(make_location(sources));
   }
@@ -75,7 +75,7 @@ void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
 
 void CopyPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
   const auto holds = [this](NodeId holder, const wire::CheckpointLocation& copy) {
-    return membership_.HoldsCheckpoint(holder, PartitionId(copy.partition()), copy.state());
+    return inventory_.HoldsCheckpoint(holder, PartitionId(copy.partition()), copy.state());
   };
   if (const auto found = missing_copies_.find(server); found != missing_copies_.end()) {
     const auto copy = std::ranges::find_if_not(found->second, std::bind_front(holds, server));
@@ -99,13 +99,13 @@ std::string CopyPlanner::DescribeMissingCopy(NodeId server, const wire::Record& 
                                          topology_.GetReplicaCount(topology_.GetPartition(server)));
   const bool lacks_own_copy = holders.size() < writer_count && checkpoints_.IsWriter(server) &&
                               std::ranges::count(holders, server) == 0;
-  if (!lacks_own_copy && membership_.SpansRequiredDomains(holders)) return {};
+  if (!lacks_own_copy && inventory_.SpansRequiredDomains(holders)) return {};
   return fmt::format("snapshot {} lacks a copy", snapshot.version());
 }
 
 void CopyPlanner::MarkLaggingServers(const wire::AdminState& state, const wire::Record& head,
                                      wire::ClusterReport& report) const {
-  const auto holders = membership_.ListHolders(ListRetainedStates(state, head));
+  const auto holders = inventory_.ListHolders(ListRetainedStates(state, head));
   for (wire::NodeReport& node : *report.mutable_nodes()) {
     const NodeId server(node.node());
     if (node.health() != wire::NodeReport::HEALTHY ||
@@ -121,7 +121,7 @@ void CopyPlanner::MarkLaggingServers(const wire::AdminState& state, const wire::
     // A fallback without any copy has nothing left to lose, and a later checkpoint replaces it.
     if (const std::vector<NodeId>& fallback_holders = holders.back()[partition];
         reason.empty() && !fallback_holders.empty() &&
-        !membership_.SpansRequiredDomains(fallback_holders)) {
+        !inventory_.SpansRequiredDomains(fallback_holders)) {
       reason = "the fallback checkpoint lacks a copy";
     }
     if (reason.empty()) continue;

@@ -6,8 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "training/checkpoint_inventory.h"
 #include "training/checkpoint_planner.h"
-#include "training/membership.h"
+#include "training/replica_tracker.h"
 
 namespace neurocut::training {
 
@@ -16,10 +17,10 @@ namespace neurocut::training {
 class CopyPlanner {
  public:
   // The arguments must outlive this object.
-  CopyPlanner(runtime::Environment& environment, const Membership& membership,
+  CopyPlanner(runtime::Environment& environment, const ReplicaTracker& replicas,
               const replication::ReportTable& reports, const CheckpointPlanner& checkpoints)
       : topology_(environment.topology()),
-        membership_(membership),
+        replicas_(replicas),
         reports_(reports),
         checkpoints_(checkpoints) {}
 
@@ -43,7 +44,8 @@ class CopyPlanner {
                                   std::span<const NodeId> holders) const;
 
   const runtime::Topology& topology_;
-  const Membership& membership_;
+  const ReplicaTracker& replicas_;
+  const CheckpointInventory inventory_{topology_, replicas_};
   const replication::ReportTable& reports_;
   const CheckpointPlanner& checkpoints_;
   uint64_t check_count_ = 0;

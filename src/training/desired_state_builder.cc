@@ -11,8 +11,8 @@ wire::Envelope DesiredStateBuilder::BuildDesiredState(NodeId server,
   wire::DesiredState& desired_state = *message.mutable_desired_state();
   *desired_state.mutable_timestamp() = timestamp;
   desired_state.set_epoch(epoch_.value());
-  *desired_state.mutable_state() = membership_.state();
-  desired_state.set_is_in_view(membership_.view().Contains(server));
+  *desired_state.mutable_state() = replicas_.state();
+  desired_state.set_is_in_view(replicas_.view().Contains(server));
   for (const NodeId source : ChooseSources(server)) desired_state.add_sources(source.value());
   if (head != nullptr) {
     *desired_state.mutable_head() = replication::MakeRecordId(*head);
@@ -26,7 +26,7 @@ wire::Envelope DesiredStateBuilder::BuildDesiredState(NodeId server,
 
 // Serving a copy delays passes, so scorers are spared while two trainers can do it.
 std::vector<NodeId> DesiredStateBuilder::ChooseSources(NodeId server) const {
-  std::vector<NodeId> members = membership_.ListSources(server);
+  std::vector<NodeId> members = replicas_.ListSources(server);
   if (recovery_.is_active()) return members;
   std::vector<NodeId> trainers = members;
   std::erase_if(trainers, [this](NodeId member) { return !roles_.IsTrainer(member); });

@@ -5,8 +5,8 @@
 #include "dataflow/role_assignment.h"
 #include "training/administrator.h"
 #include "training/checkpoint_planner.h"
-#include "training/membership.h"
 #include "training/recovery.h"
+#include "training/replica_tracker.h"
 
 namespace neurocut::training {
 
@@ -14,12 +14,13 @@ namespace neurocut::training {
 class DesiredStateBuilder {
  public:
   // The reference arguments must outlive this object.
-  DesiredStateBuilder(const runtime::Topology& topology, Epoch epoch, const Membership& membership,
-                      const dataflow::RoleAssignment& roles, const CheckpointPlanner& checkpoints,
-                      const Recovery& recovery, const Administrator& admin)
+  DesiredStateBuilder(const runtime::Topology& topology, Epoch epoch,
+                      const ReplicaTracker& replicas, const dataflow::RoleAssignment& roles,
+                      const CheckpointPlanner& checkpoints, const Recovery& recovery,
+                      const Administrator& admin)
       : topology_(topology),
         epoch_(epoch),
-        membership_(membership),
+        replicas_(replicas),
         roles_(roles),
         checkpoints_(checkpoints),
         recovery_(recovery),
@@ -35,7 +36,7 @@ class DesiredStateBuilder {
 
   const runtime::Topology& topology_;
   const Epoch epoch_;
-  const Membership& membership_;
+  const ReplicaTracker& replicas_;
   const dataflow::RoleAssignment& roles_;
   const CheckpointPlanner& checkpoints_;
   const Recovery& recovery_;

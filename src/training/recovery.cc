@@ -18,7 +18,7 @@ void Recovery::UpdateSuspicions() {
   }
   const runtime::Topology& topology = environment_.topology();
   for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
-    const wire::ServerStatus* status = membership_.FindStatus(server);
+    const wire::ServerStatus* status = replicas_.FindStatus(server);
     const uint64_t id = status == nullptr ? 0 : status->suspicion_id();
     if (id == 0 || id == resolved_suspicions_[server]) continue;
     if (std::exchange(open_suspicions_[server], id) == id) continue;
@@ -30,7 +30,7 @@ void Recovery::UpdateSuspicions() {
 
 bool Recovery::Supervise(const wire::Record& head) {
   UpdateSuspicions();
-  const std::vector<PartitionId> uncovered = membership_.ListUncoveredPartitions();
+  const std::vector<PartitionId> uncovered = replicas_.ListUncoveredPartitions();
   if (uncovered.empty()) {
     detail_.clear();
     if (!is_active() && !open_suspicions_.empty()) return StartRestore(head);
@@ -53,20 +53,20 @@ bool Recovery::Supervise(const wire::Record& head) {
 
 bool Recovery::MaySupplyState(NodeId server) const {
   const replication::ReportTable& reports = connectivity_.reports();
-  const wire::ServerStatus* status = membership_.FindStatus(server);
+  const wire::ServerStatus* status = replicas_.FindStatus(server);
   if (status == nullptr) {
     // It may be only paused, and still hold the state. Waiting is cheaper than a recovery.
     return reports.GetSilenceDuration(server) <
            environment_.tuning().GetStatusTimeout(environment_.topology()) +
                environment_.tuning().max_pause_duration;
   }
-  if ((status->has_missing_state() && status->missing_state() == membership_.state()) ||
+  if ((status->has_missing_state() && status->missing_state() == replicas_.state()) ||
       IsAheadOfReplay(server)) {
     return false;
   }
   if (!reports.IsReportingSteadily(server)) return true;
   // A server that gets no desired state never reports a missing state.
-  return (status->state() == membership_.state() ||
+  return (status->state() == replicas_.state() ||
           reports.links().AreConnected(environment_.self(), server)) &&
          !std::ranges::all_of(
              ListConnectedMembers(environment_.topology().GetPartition(server), {&server, 1}),
@@ -74,10 +74,10 @@ bool Recovery::MaySupplyState(NodeId server) const {
 }
 
 bool Recovery::IsAheadOfReplay(NodeId server) const {
-  const wire::ServerStatus* status = membership_.FindStatus(server);
+  const wire::ServerStatus* status = replicas_.FindStatus(server);
   return is_active() && status != nullptr && status->has_state() &&
-         status->state() != membership_.state() &&
-         status->state().version() >= membership_.state().version();
+         status->state() != replicas_.state() &&
+         status->state().version() >= replicas_.state().version();
 }
 
 std::vector<NodeId> Recovery::ListConnectedMembers(PartitionId partition,
@@ -97,9 +97,9 @@ bool Recovery::IsStateLost(const std::vector<PartitionId>& partitions) {
   for (const PartitionId partition : partitions) {
     const std::vector<NodeId>& members = topology.ListGroupMembers(partition);
     detail_ = fmt::format("no server of partition {} ({}) holds version {}", partition.value(),
-                          runtime::DescribeNodes(topology, members), membership_.state().version());
+                          runtime::DescribeNodes(topology, members), replicas_.state().version());
     if (std::ranges::all_of(
-            members, [this](NodeId member) { return membership_.FindStatus(member) == nullptr; })) {
+            members, [this](NodeId member) { return replicas_.FindStatus(member) == nullptr; })) {
       return false;
     }
     is_lost |=
@@ -157,12 +157,12 @@ void Recovery::ResetPosition(wire::Record position, const runtime::ServerSet& vi
   replayed_digests_.clear();
   omitted_batches_.clear();
   detail_.clear();
-  membership_.Reset(position_->state(), view);
-  is_restoring_ = !membership_.is_every_partition_covered();
+  replicas_.Reset(position_->state(), view);
+  is_restoring_ = !replicas_.is_every_partition_covered();
 }
 
 void Recovery::StartRollback(const wire::Record& snapshot, const runtime::ServerSet& servers) {
-  NEUROCUT_CHECK(!is_active() && snapshot.state() != membership_.state());
+  NEUROCUT_CHECK(!is_active() && snapshot.state() != replicas_.state());
   diverged_version_.reset();
   is_rolling_back_ = true;
   ResetPosition(snapshot, servers);
@@ -173,8 +173,8 @@ void Recovery::CancelRollback(const wire::Record& head) {
   position_.reset();
   is_restoring_ = false;
   covered_time_.reset();
-  membership_.Reset(head.state(), {});
-  membership_.AdmitServers();
+  replicas_.Reset(head.state(), {});
+  replicas_.AdmitServers();
 }
 
 void Recovery::FinishRestoreIfReady(const wire::Record& head) {
@@ -184,9 +184,9 @@ void Recovery::FinishRestoreIfReady(const wire::Record& head) {
   if (now - *covered_time_ < environment_.tuning().max_pause_duration) {
     for (NodeId server; server.value() < environment_.topology().server_count();
          server = server.GetNext()) {
-      const wire::ServerStatus* status = membership_.FindStatus(server);
-      if (!membership_.view().Contains(server) && status != nullptr &&
-          !Membership::HasFaultyMemory(*status) &&
+      const wire::ServerStatus* status = replicas_.FindStatus(server);
+      if (!replicas_.view().Contains(server) && status != nullptr &&
+          !ReplicaTracker::HasFaultyMemory(*status) &&
           !connectivity_.disconnected_servers().Contains(server)) {
         return;
       }

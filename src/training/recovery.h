@@ -8,7 +8,7 @@
 
 #include "dataflow/work_estimator.h"
 #include "replication/log_replica.h"
-#include "training/membership.h"
+#include "training/replica_tracker.h"
 #include "training/step.h"
 
 namespace neurocut::training {
@@ -25,12 +25,12 @@ namespace neurocut::training {
 class Recovery {
  public:
   // The arguments must outlive this object.
-  Recovery(runtime::Environment& environment, replication::LogReplica& log, Membership& membership,
-           const replication::ConnectivityMonitor& connectivity,
+  Recovery(runtime::Environment& environment, replication::LogReplica& log,
+           ReplicaTracker& replicas, const replication::ConnectivityMonitor& connectivity,
            const dataflow::WorkEstimator& estimator)
       : environment_(environment),
         log_(log),
-        membership_(membership),
+        replicas_(replicas),
         connectivity_(connectivity),
         estimator_(estimator) {}
 
@@ -94,7 +94,7 @@ class Recovery {
 
   runtime::Environment& environment_;
   replication::LogReplica& log_;
-  Membership& membership_;
+  ReplicaTracker& replicas_;
   const replication::ConnectivityMonitor& connectivity_;
   const dataflow::WorkEstimator& estimator_;
   std::optional<wire::Record> position_;

@@ -10,10 +10,10 @@ constexpr int kMaxProbesPerStatusInterval = 4;
 
 }  // namespace
 
-ReportQueue::ReportQueue(dataflow::FailureDetector& environment, const Membership& membership,
+ReportQueue::ReportQueue(dataflow::FailureDetector& environment, const ReplicaTracker& replicas,
                          const replication::PeerTracker& peers)
     : environment_(environment),
-      membership_(membership),
+      replicas_(replicas),
       peers_(peers),
       clock_(environment),
       results_(environment.topology().node_count()) {}
@@ -32,7 +32,7 @@ void ReportQueue::HandleProbeReply(NodeId node, const wire::ProcessProbeReply& r
 std::optional<uint64_t> ReportQueue::FindReportedIncarnation(NodeId node) const {
   const runtime::Role role = environment_.topology().GetRole(node);
   if (role == runtime::Role::kServer) {
-    const wire::ServerStatus* status = membership_.FindStatus(node);
+    const wire::ServerStatus* status = replicas_.FindStatus(node);
     return status == nullptr ? std::nullopt : std::optional(status->timestamp().incarnation());
   }
   if (!peers_.IsAlive(node)) return std::nullopt;

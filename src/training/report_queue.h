@@ -10,7 +10,7 @@
 #include "dataflow/failure_detector.h"
 #include "replication/peer_tracker.h"
 #include "runtime/timestamp_clock.h"
-#include "training/membership.h"
+#include "training/replica_tracker.h"
 
 namespace neurocut::training {
 
@@ -20,7 +20,7 @@ namespace neurocut::training {
 class ReportQueue {
  public:
   // The arguments must outlive this object.
-  ReportQueue(dataflow::FailureDetector& environment, const Membership& membership,
+  ReportQueue(dataflow::FailureDetector& environment, const ReplicaTracker& replicas,
               const replication::PeerTracker& peers);
 
   // `request_id` may be that of a waiting query.
@@ -50,7 +50,7 @@ class ReportQueue {
   void SendAnswer(uint64_t request_id, const Query& query, const wire::ClusterReport& report);
 
   dataflow::FailureDetector& environment_;
-  const Membership& membership_;
+  const ReplicaTracker& replicas_;
   const replication::PeerTracker& peers_;
   const runtime::TimestampClock clock_;
   std::map<uint64_t, Query> queries_;  // By ReportQuery.request_id. Each ends within ping_timeout.

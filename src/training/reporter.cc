@@ -44,7 +44,7 @@ void Reporter::ObserveCommitEnd(Version version) {
 const char* Reporter::GetPhase(const wire::Record* head) const {
   if (recovery_.is_active()) return recovery_.is_restoring() ? "restoring" : "replaying";
   if (head == nullptr) return "starting";
-  return membership_.is_every_partition_covered() ? "running" : "blocked";
+  return replicas_.is_every_partition_covered() ? "running" : "blocked";
 }
 
 wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
@@ -56,7 +56,7 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
   if (report.detail().empty() && head != nullptr && head->is_log_full()) {
     report.set_detail("the training log has nearly filled the controllers' disks");
   }
-  report.set_view_change_count(membership_.view_change_count());
+  report.set_view_change_count(replicas_.view_change_count());
   if (head != nullptr) {
     report.set_version(head->version());
     report.set_digest(head->digest());
@@ -66,7 +66,7 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
   AddStepFigures(report);
   producers_.FillReport(log_.applied_batch_table(), environment_.GetTime(), report);
   *report.mutable_traffic() = reports_.SumTraffic();
-  const std::vector<PartitionId> under_replicated = membership_.ListUnderReplicated(
+  const std::vector<PartitionId> under_replicated = inventory_.ListUnderReplicated(
       head == nullptr ? wire::StateId() : head->checkpoint().state());
   for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
     if (topology.GetRole(node) == runtime::Role::kServer) {
@@ -105,10 +105,10 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
                          wire::ClusterReport& report) const {
   const runtime::Topology& topology = environment_.topology();
   wire::NodeReport& entry = *report.add_nodes();
-  const wire::ServerStatus* status = membership_.FindStatus(server);
+  const wire::ServerStatus* status = replicas_.FindStatus(server);
   if (status != nullptr) entry = status->report();
   entry.set_node(server.value());
-  if (const TimePoint time = membership_.GetExclusionTime(server); time > kDistantPast) {
+  if (const TimePoint time = replicas_.GetExclusionTime(server); time > kDistantPast) {
     entry.set_seconds_since_view_exit(ToSeconds(environment_.GetTime() - time));
   }
   if (status == nullptr) return;
@@ -121,13 +121,13 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   // operator who waits for every server to be healthy may take the next one.
   const auto holds = [&](const wire::Checkpoint& checkpoint) {
     return runtime::IsInitialState(checkpoint.state()) ||
-           membership_.HoldsCheckpoint(server, topology.GetPartition(server), checkpoint.state());
+           inventory_.HoldsCheckpoint(server, topology.GetPartition(server), checkpoint.state());
   };
   if (!status->has_state()) {
     entry.set_health(wire::NodeReport::LOADING);
-  } else if (head != nullptr && membership_.IsInSync(server) &&
+  } else if (head != nullptr && replicas_.IsInSync(server) &&
              runtime::ServerSet(head->view()).Contains(server) &&
-             membership_.state() == head->state() && !status->has_disk_error() &&
+             replicas_.state() == head->state() && !status->has_disk_error() &&
              !status->failures().is_disk_stalled() &&
              !std::ranges::binary_search(under_replicated, topology.GetPartition(server)) &&
              (!checkpoints_.IsWriter(server) || holds(head->checkpoint()) ||
@@ -136,7 +136,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
     entry.set_version(head->version());
   } else {
     entry.set_health(wire::NodeReport::LAGGING);
-    if (Membership::HasFaultyMemory(*status)) entry.set_lag_reason("repeated memory errors");
+    if (ReplicaTracker::HasFaultyMemory(*status)) entry.set_lag_reason("repeated memory errors");
   }
 }
 

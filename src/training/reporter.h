@@ -6,10 +6,11 @@
 #include "replication/log_replica.h"
 #include "replication/peer_tracker.h"
 #include "training/attempt_driver.h"
+#include "training/checkpoint_inventory.h"
 #include "training/checkpoint_planner.h"
-#include "training/membership.h"
 #include "training/producer_counters.h"
 #include "training/recovery.h"
+#include "training/replica_tracker.h"
 #include "training/step.h"
 
 namespace neurocut::training {
@@ -18,12 +19,12 @@ namespace neurocut::training {
 class Reporter {
  public:
   // The arguments must outlive this object.
-  Reporter(runtime::Environment& environment, const Membership& membership,
+  Reporter(runtime::Environment& environment, const ReplicaTracker& replicas,
            const CheckpointPlanner& checkpoints, const Recovery& recovery,
            const replication::PeerTracker& peers, const replication::ReportTable& reports,
            const replication::LogReplica& log)
       : environment_(environment),
-        membership_(membership),
+        replicas_(replicas),
         checkpoints_(checkpoints),
         recovery_(recovery),
         peers_(peers),
@@ -53,7 +54,8 @@ class Reporter {
                  std::span<const PartitionId> under_replicated, wire::ClusterReport& report) const;
 
   runtime::Environment& environment_;
-  const Membership& membership_;
+  const ReplicaTracker& replicas_;
+  const CheckpointInventory inventory_{environment_.topology(), replicas_};
   const CheckpointPlanner& checkpoints_;
   const Recovery& recovery_;
   const replication::PeerTracker& peers_;

@@ -12,13 +12,13 @@ constexpr int kSlowMemberFactor = 4;
 
 }  // namespace
 
-RollbackDriver::RollbackDriver(runtime::Environment& environment, Membership& membership,
+RollbackDriver::RollbackDriver(runtime::Environment& environment, ReplicaTracker& replicas,
                                const replication::ReportTable& reports, Recovery& recovery,
                                wire::AdminRequest request, wire::Record snapshot,
                                wire::AttemptId id)
     : environment_(environment),
       topology_(environment.topology()),
-      membership_(membership),
+      replicas_(replicas),
       reports_(reports),
       recovery_(recovery),
       request_(std::move(request)),
@@ -33,13 +33,13 @@ bool RollbackDriver::Supervise(bool is_awaited) {
   if (phase_ == Phase::kViewReplaced ? !recovery_.is_rolling_back() : recovery_.is_active())
     return false;
   // The restoring servers must report that they lack the state, or no recovery would start.
-  if (phase_ == Phase::kRestoringHalf && !membership_.is_every_partition_covered()) return false;
+  if (phase_ == Phase::kRestoringHalf && !replicas_.is_every_partition_covered()) return false;
   if (phase_ == Phase::kFailed) return true;
   sources_ = reports_.ListCheckpointReplicas(snapshot_.state());
   // The snapshot becomes the only checkpoint, so it needs the copies of a complete one.
-  if (!membership_.ListUnderReplicated(snapshot_.state()).empty()) {
+  if (!inventory_.ListUnderReplicated(snapshot_.state()).empty()) {
     // No copy can be replaced, so training must not stay paused.
-    if (membership_.FindUnavailable(snapshot_.state())) return false;
+    if (inventory_.FindUnavailable(snapshot_.state())) return false;
     pending_reason_ = kTooFewCopiesReason;
     // No empty step commits while the view is replaced.
     return phase_ != Phase::kViewReplaced || restoring_servers_.ListServers().empty();
@@ -78,8 +78,8 @@ bool RollbackDriver::SupervisePreparation() {
     std::optional<NodeId> stalled_member;
     bool has_substitute = false;
     size_t finished_count = 0;  // Substitutes, and members that lack the memory.
-    for (const NodeId server : membership_.view().ListGroupMembers(topology_, PartitionId(index))) {
-      const wire::ServerStatus* status = membership_.FindStatus(server);
+    for (const NodeId server : replicas_.view().ListGroupMembers(topology_, PartitionId(index))) {
+      const wire::ServerStatus* status = replicas_.FindStatus(server);
       if (status == nullptr || status->rollback().id() != id_) {
         pending_servers.push_back(server);
       } else if (const auto code = static_cast<StatusCode>(status->rollback().error_code());
@@ -101,20 +101,20 @@ bool RollbackDriver::SupervisePreparation() {
     }
     if (has_substitute || pending_servers.size() != earlier_pending_count) continue;
     if (failed_member) {
-      HandleGroupFailure(*failed_member, membership_.FindStatus(*failed_member)->rollback());
+      HandleGroupFailure(*failed_member, replicas_.FindStatus(*failed_member)->rollback());
       return false;
     }
     if (!stalled_member) continue;
     pending_servers.push_back(*stalled_member);
     stall_reason = fmt::format(" ({}: {})", topology_.GetName(*stalled_member),
-                               membership_.FindStatus(*stalled_member)->rollback().error());
+                               replicas_.FindStatus(*stalled_member)->rollback().error());
   }
   if (!pending_servers.empty()) {
     pending_reason_ = "the rollback is being prepared on " +
                       runtime::DescribeNodes(topology_, pending_servers) + stall_reason;
     return false;
   }
-  membership_.Exclude(failed_servers, "it cannot prepare the rollback");
+  replicas_.Exclude(failed_servers, "it cannot prepare the rollback");
   return true;
 }
 
@@ -130,14 +130,14 @@ void RollbackDriver::HandleGroupFailure(NodeId server, const wire::RollbackResul
 }
 
 bool RollbackDriver::HasRestartedRepeatedly(NodeId server) const {
-  const wire::ServerStatus* status = membership_.FindStatus(server);
+  const wire::ServerStatus* status = replicas_.FindStatus(server);
   const auto found = chosen_incarnations_.find(server);
   return status != nullptr && found != chosen_incarnations_.end() && found->second.size() > 1 &&
          !found->second.contains(status->timestamp().incarnation());
 }
 
 bool RollbackDriver::HasRestored(NodeId server) const {
-  const wire::ServerStatus* status = membership_.FindStatus(server);
+  const wire::ServerStatus* status = replicas_.FindStatus(server);
   return status != nullptr && status->has_state() && status->state() == snapshot_.state();
 }
 
@@ -157,7 +157,7 @@ bool RollbackDriver::IsCutOffFromGateway(NodeId server) const {
 std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition) {
   // Each half serves all scores for a while.
   const auto is_unusable = [this](NodeId server) {
-    return !membership_.IsConnected(server) || IsCutOffFromGateway(server) ||
+    return !replicas_.IsConnected(server) || IsCutOffFromGateway(server) ||
            HasRestartedRepeatedly(server);
   };
   std::vector<NodeId> servers = restoring_servers_.ListGroupMembers(topology_, partition);
@@ -168,10 +168,10 @@ std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition
   // The first half stays, and with it any server whose disk is stalled. The last members are the
   // trainers, which are idle now.
   std::ranges::stable_partition(servers, [this](NodeId server) {
-    return membership_.FindStatus(server)->failures().is_disk_stalled();
+    return replicas_.FindStatus(server)->failures().is_disk_stalled();
   });
   std::ranges::stable_partition(
-      servers, [this](NodeId server) { return membership_.view().Contains(server); });
+      servers, [this](NodeId server) { return replicas_.view().Contains(server); });
   if (servers.size() < 2) return {};
   return {servers.begin() + std::ssize(servers) / 2, servers.end()};
 }
@@ -179,8 +179,8 @@ std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition
 bool RollbackDriver::SuperviseRestore(bool is_awaited) {
   for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
     // It may be only paused, which its next reports show.
-    if (membership_.FindStatus(server) != nullptr && !reports_.IsReportingSteadily(server) &&
-        (!membership_.IsConnected(server) || IsCutOffFromGateway(server))) {
+    if (replicas_.FindStatus(server) != nullptr && !reports_.IsReportingSteadily(server) &&
+        (!replicas_.IsConnected(server) || IsCutOffFromGateway(server))) {
       pending_reason_ = "a gateway or a server cannot reach " + topology_.GetName(server);
       return false;
     }
@@ -198,9 +198,9 @@ bool RollbackDriver::SuperviseRestore(bool is_awaited) {
   restoring_servers_ = {};
   for (const NodeId server : servers) {
     restoring_servers_.Insert(server);
-    chosen_incarnations_[server].insert(membership_.FindStatus(server)->timestamp().incarnation());
+    chosen_incarnations_[server].insert(replicas_.FindStatus(server)->timestamp().incarnation());
   }
-  membership_.Exclude(servers, "it restores the snapshot of a rollback");
+  replicas_.Exclude(servers, "it restores the snapshot of a rollback");
   std::erase_if(servers, [this](NodeId server) { return HasRestored(server); });
   bool is_waiting = false;
   for (PartitionId partition; partition.value() < topology_.partition_count;

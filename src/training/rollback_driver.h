@@ -6,8 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "training/membership.h"
+#include "training/checkpoint_inventory.h"
 #include "training/recovery.h"
+#include "training/replica_tracker.h"
 
 namespace neurocut::training {
 
@@ -24,7 +25,7 @@ class RollbackDriver {
 
   // The reference arguments must outlive this object. No attempt before `id` may commit.
   // `snapshot` must not have the present state.
-  RollbackDriver(runtime::Environment& environment, Membership& membership,
+  RollbackDriver(runtime::Environment& environment, ReplicaTracker& replicas,
                  const replication::ReportTable& reports, Recovery& recovery,
                  wire::AdminRequest request, wire::Record snapshot, wire::AttemptId id);
 
@@ -64,7 +65,8 @@ class RollbackDriver {
 
   runtime::Environment& environment_;
   const runtime::Topology& topology_;
-  Membership& membership_;
+  ReplicaTracker& replicas_;
+  const CheckpointInventory inventory_{topology_, replicas_};
   const replication::ReportTable& reports_;
   Recovery& recovery_;
   const wire::AdminRequest request_;

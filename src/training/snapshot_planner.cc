@@ -25,8 +25,8 @@ std::vector<uint64_t> ListStateVersions(const std::vector<wire::Snapshot>& snaps
 uint64_t SnapshotPlanner::GetBudgetBytes() const {
   if (budget_bytes_ != 0) return budget_bytes_;
   uint64_t budget = kMinDefaultBudgetBytes;
-  for (const NodeId server : membership_.view().ListServers()) {
-    const wire::ServerStatus* status = membership_.FindStatus(server);
+  for (const NodeId server : replicas_.view().ListServers()) {
+    const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status == nullptr) continue;
     budget = std::max(budget, kDefaultBudgetToMemoryRatio * status->report().parameter_bytes());
   }
@@ -37,7 +37,7 @@ uint64_t SnapshotPlanner::GetMaxServerBytes(const std::vector<uint64_t>& state_v
   const runtime::Topology& topology = environment_.topology();
   uint64_t max_byte_count = 0;
   for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
-    const wire::ServerStatus* status = membership_.FindStatus(server);
+    const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status == nullptr) continue;
     uint64_t byte_count = 0;
     for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
@@ -46,7 +46,7 @@ uint64_t SnapshotPlanner::GetMaxServerBytes(const std::vector<uint64_t>& state_v
       if (const PartitionId partition(checkpoint.partition());
           partition != topology.GetPartition(server) &&
           partition.value() < topology.partition_count &&
-          membership_.SpansRequiredDomains(topology.ListGroupMembers(partition))) {
+          inventory_.SpansRequiredDomains(topology.ListGroupMembers(partition))) {
         continue;
       }
       byte_count += checkpoint.byte_count();
@@ -59,7 +59,7 @@ uint64_t SnapshotPlanner::GetMaxServerBytes(const std::vector<uint64_t>& state_v
 wire::SnapshotReport SnapshotPlanner::MakeReport(const wire::StateId& snapshot) const {
   wire::SnapshotReport report;
   report.set_byte_count(GetMaxServerBytes({snapshot.version()}));
-  if (membership_.ListUnderReplicated(snapshot).empty()) {
+  if (inventory_.ListUnderReplicated(snapshot).empty()) {
     report.set_health(wire::SnapshotReport::REPLICATED);
   } else if (std::ranges::none_of(reports_.ListCheckpointReplicas(snapshot), std::ranges::empty)) {
     report.set_health(wire::SnapshotReport::UNDER_REPLICATED);

@@ -3,7 +3,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "training/membership.h"
+#include "training/checkpoint_inventory.h"
+#include "training/replica_tracker.h"
 
 namespace neurocut::training {
 
@@ -16,10 +17,10 @@ struct SnapshotOptions {
 class SnapshotPlanner {
  public:
   // The reference arguments must outlive this object. `budget_bytes` is as in SnapshotOptions.
-  SnapshotPlanner(runtime::Environment& environment, const Membership& membership,
+  SnapshotPlanner(runtime::Environment& environment, const ReplicaTracker& replicas,
                   const replication::ReportTable& reports, uint64_t budget_bytes)
       : environment_(environment),
-        membership_(membership),
+        replicas_(replicas),
         reports_(reports),
         budget_bytes_(budget_bytes) {}
 
@@ -36,7 +37,8 @@ class SnapshotPlanner {
   uint64_t GetMaxServerBytes(const std::vector<uint64_t>& state_versions) const;
 
   runtime::Environment& environment_;
-  const Membership& membership_;
+  const ReplicaTracker& replicas_;
+  const CheckpointInventory inventory_{environment_.topology(), replicas_};
   const replication::ReportTable& reports_;
   const uint64_t budget_bytes_;
 };

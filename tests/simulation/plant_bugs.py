@@ -129,7 +129,7 @@ MUTATIONS = [
     ),
     (
         "keep one copy of a checkpoint",
-        "training/membership.cc",
+        "training/checkpoint_inventory.cc",
         "std::min<size_t>(2, ",
         "std::min<size_t>(1, ",
     ),

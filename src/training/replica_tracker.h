@@ -1,8 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
-#include <span>
 #include <string_view>
 #include <vector>
 
@@ -17,15 +15,15 @@ namespace neurocut::training {
 //
 // The view only steers work. Safety never depends on it, because a server declines whatever names a
 // state that it does not hold.
-class Membership {
+class ReplicaTracker {
  public:
   // Each corruption may cost a recovery, so after the second one a process is in the view only
   // while its group has no other server.
   static bool HasFaultyMemory(const wire::ServerStatus& status);
 
   // The arguments must outlive this object.
-  Membership(runtime::Environment& environment,
-             const replication::ConnectivityMonitor& connectivity);
+  ReplicaTracker(runtime::Environment& environment,
+                 const replication::ConnectivityMonitor& connectivity);
 
   // The state that the servers in the view hold or have prepared.
   const wire::StateId& state() const { return state_; }
@@ -52,17 +50,6 @@ class Membership {
   // The members of its group that `server` is connected to and can copy the state from: those in
   // the view, or else those outside it.
   std::vector<NodeId> ListSources(NodeId server) const;
-  bool HoldsCheckpoint(NodeId server, PartitionId partition, const wire::StateId& state) const;
-  // For each of `states` and then for each partition, the running servers that hold its checkpoint.
-  std::vector<std::vector<std::vector<NodeId>>> ListHolders(
-      const std::vector<wire::StateId>& states) const;
-  // How many failure domains must hold each partition of a checkpoint: two, or the only one.
-  size_t required_domain_count() const { return required_domain_count_; }
-  bool SpansRequiredDomains(std::span<const NodeId> servers) const;
-  // A partition whose checkpoint of `state` no running server holds.
-  std::optional<PartitionId> FindUnavailable(const wire::StateId& state) const;
-  // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
-  std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
 
   void HandleStatus(NodeId server, wire::ServerStatus status);
   // Replaces the state, and the view with `view`.
@@ -90,6 +77,8 @@ class Membership {
   // The view after the present attempt has committed.
   runtime::ServerSet GetNextView() const;
   void FinishAttempt(const wire::StateId& result);
+
+  void CheckInvariants() const;
 
  private:
   struct Server {
@@ -119,13 +108,12 @@ class Membership {
 
   runtime::Environment& environment_;
   const replication::ConnectivityMonitor& connectivity_;
-  const size_t required_domain_count_;
   std::vector<Server> servers_;
   wire::StateId state_;
   runtime::ServerSet view_;
   std::vector<uint32_t> member_counts_;  // In the view, for each partition.
   uint32_t uncovered_partition_count_;
-  runtime::ServerSet joiners_;
+  runtime::ServerSet joiners_;           // Disjoint from view_.
   runtime::ServerSet returned_servers_;  // Disjoint from view_.
   runtime::ServerSet lossy_servers_;
   uint64_t view_change_count_ = 0;

@@ -1,8 +1,6 @@
-#include "training/membership.h"
+#include "training/replica_tracker.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
 
 namespace neurocut::training {
 namespace {
@@ -12,27 +10,21 @@ runtime::ServerSet MergeServers(runtime::ServerSet servers, const runtime::Serve
   return servers;
 }
 
-size_t CountRequiredDomains(const runtime::Topology& topology) {
-  const std::vector<uint32_t>& domains = topology.failure_domains;
-  return std::min<size_t>(2, std::set(domains.begin(), domains.end()).size());
-}
-
 }  // namespace
 
-bool Membership::HasFaultyMemory(const wire::ServerStatus& status) {
+bool ReplicaTracker::HasFaultyMemory(const wire::ServerStatus& status) {
   return status.report().corruption_count() > 1;
 }
 
-Membership::Membership(runtime::Environment& environment,
-                       const replication::ConnectivityMonitor& connectivity)
+ReplicaTracker::ReplicaTracker(runtime::Environment& environment,
+                               const replication::ConnectivityMonitor& connectivity)
     : environment_(environment),
       connectivity_(connectivity),
-      required_domain_count_(CountRequiredDomains(environment.topology())),
       servers_(environment.topology().server_count()),
       member_counts_(environment.topology().partition_count),
       uncovered_partition_count_(environment.topology().partition_count) {}
 
-std::vector<PartitionId> Membership::ListUncoveredPartitions() const {
+std::vector<PartitionId> ReplicaTracker::ListUncoveredPartitions() const {
   std::vector<PartitionId> partitions;
   for (uint32_t index = 0; index < member_counts_.size(); ++index) {
     if (member_counts_[index] == 0) partitions.emplace_back(index);
@@ -40,28 +32,28 @@ std::vector<PartitionId> Membership::ListUncoveredPartitions() const {
   return partitions;
 }
 
-const wire::ServerStatus* Membership::FindStatus(NodeId server) const {
+const wire::ServerStatus* ReplicaTracker::FindStatus(NodeId server) const {
   const Server& entry = servers_[server.value()];
   const Duration age = environment_.GetTime() - entry.status_time;
   return age < environment_.tuning().GetStatusTimeout(environment_.topology()) ? &entry.status
                                                                                : nullptr;
 }
 
-bool Membership::AreAllReporting() const {
+bool ReplicaTracker::AreAllReporting() const {
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
     if (FindStatus(server) == nullptr) return false;
   }
   return true;
 }
 
-bool Membership::IsInSync(NodeId server) const {
+bool ReplicaTracker::IsInSync(NodeId server) const {
   const wire::ServerStatus* status = FindStatus(server);
   return view_.Contains(server) && status != nullptr && status->has_state() &&
          Version(status->state().version()) >=
              std::min(servers_[server.value()].first_report_version, Version(state_.version()));
 }
 
-std::vector<NodeId> Membership::ListSources(NodeId server) const {
+std::vector<NodeId> ReplicaTracker::ListSources(NodeId server) const {
   const runtime::Topology& topology = environment_.topology();
   std::vector<NodeId> view_members;
   std::vector<NodeId> other_members;
@@ -77,65 +69,7 @@ std::vector<NodeId> Membership::ListSources(NodeId server) const {
   return view_members.empty() ? other_members : view_members;
 }
 
-bool Membership::HoldsCheckpoint(NodeId server, PartitionId partition,
-                                 const wire::StateId& state) const {
-  const wire::ServerStatus* status = FindStatus(server);
-  return status != nullptr &&
-         std::ranges::any_of(status->checkpoints(), [&](const wire::HeldCheckpoint& checkpoint) {
-           return PartitionId(checkpoint.partition()) == partition && checkpoint.state() == state;
-         });
-}
-
-std::vector<std::vector<std::vector<NodeId>>> Membership::ListHolders(
-    const std::vector<wire::StateId>& states) const {
-  const uint32_t partition_count = environment_.topology().partition_count;
-  std::vector holders(states.size(), std::vector<std::vector<NodeId>>(partition_count));
-  std::multimap<uint64_t, size_t> indexes;  // Into `states`, by version.
-  for (size_t index = 0; index < states.size(); ++index) {
-    indexes.emplace(states[index].version(), index);
-  }
-  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
-    const wire::ServerStatus* status = FindStatus(server);
-    if (status == nullptr) continue;
-    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
-      if (checkpoint.partition() >= partition_count) continue;
-      for (auto [entry, end] = indexes.equal_range(checkpoint.state().version()); entry != end;
-           ++entry) {
-        if (checkpoint.state() != states[entry->second]) continue;
-        holders[entry->second][checkpoint.partition()].push_back(server);
-      }
-    }
-  }
-  return holders;
-}
-
-bool Membership::SpansRequiredDomains(std::span<const NodeId> servers) const {
-  const std::vector<uint32_t>& domains = environment_.topology().failure_domains;
-  return std::ranges::any_of(servers, [&](NodeId server) {
-    return required_domain_count_ == 1 ||
-           domains[server.value()] != domains[servers.front().value()];
-  });
-}
-
-std::optional<PartitionId> Membership::FindUnavailable(const wire::StateId& state) const {
-  if (runtime::IsInitialState(state)) return std::nullopt;
-  const std::vector<std::vector<NodeId>> holders = std::move(ListHolders({state}).front());
-  const auto found = std::ranges::find_if(holders, std::ranges::empty);
-  if (found == holders.end()) return std::nullopt;
-  return PartitionId(found - holders.begin());
-}
-
-std::vector<PartitionId> Membership::ListUnderReplicated(const wire::StateId& state) const {
-  if (runtime::IsInitialState(state)) return {};
-  const auto holders = ListHolders({state});
-  std::vector<PartitionId> partitions;
-  for (uint32_t index = 0; index < holders.front().size(); ++index) {
-    if (!SpansRequiredDomains(holders.front()[index])) partitions.emplace_back(index);
-  }
-  return partitions;
-}
-
-void Membership::HandleStatus(NodeId server, wire::ServerStatus status) {
+void ReplicaTracker::HandleStatus(NodeId server, wire::ServerStatus status) {
   Server& entry = servers_[server.value()];
   if (status.timestamp().incarnation() != entry.status.timestamp().incarnation()) {
     entry.first_report_version = Version(state_.version());
@@ -152,11 +86,11 @@ void Membership::HandleStatus(NodeId server, wire::ServerStatus status) {
   }
 }
 
-bool Membership::HasFault(NodeId server) const {
+bool ReplicaTracker::HasFault(NodeId server) const {
   return HasFaultyMemory(servers_[server.value()].status) || lossy_servers_.Contains(server);
 }
 
-bool Membership::IsNeededByGateway(NodeId server) const {
+bool ReplicaTracker::IsNeededByGateway(NodeId server) const {
   const runtime::Topology& topology = environment_.topology();
   std::vector<NodeId> peers = topology.ListGroupMembers(topology.GetPartition(server));
   std::erase_if(peers, [this](NodeId peer) { return HasFault(peer) || !IsConnected(peer); });
@@ -171,20 +105,20 @@ bool Membership::IsNeededByGateway(NodeId server) const {
   return false;
 }
 
-bool Membership::IsFaulty(NodeId server) const {
+bool ReplicaTracker::IsFaulty(NodeId server) const {
   return HasFault(server) && !IsNeededByGateway(server);
 }
 
-bool Membership::IsConnected(NodeId server) const {
+bool ReplicaTracker::IsConnected(NodeId server) const {
   return FindStatus(server) != nullptr && !connectivity_.disconnected_servers().Contains(server);
 }
 
-bool Membership::HoldsState(NodeId server) const {
+bool ReplicaTracker::HoldsState(NodeId server) const {
   const wire::ServerStatus& status = servers_[server.value()].status;
   return status.has_state() && status.state() == state_;
 }
 
-void Membership::Reset(const wire::StateId& state, const runtime::ServerSet& view) {
+void ReplicaTracker::Reset(const wire::StateId& state, const runtime::ServerSet& view) {
   state_ = state;
   view_ = {};
   joiners_ = {};
@@ -198,7 +132,7 @@ void Membership::Reset(const wire::StateId& state, const runtime::ServerSet& vie
   }
 }
 
-void Membership::Insert(NodeId server) {
+void ReplicaTracker::Insert(NodeId server) {
   view_.Insert(server);
   servers_[server.value()].join_version = Version(state_.version());
   if (member_counts_[environment_.topology().GetPartition(server).value()]++ == 0) {
@@ -206,7 +140,7 @@ void Membership::Insert(NodeId server) {
   }
 }
 
-void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view reason) {
+void ReplicaTracker::Exclude(const std::vector<NodeId>& servers, std::string_view reason) {
   const TimePoint now = environment_.GetTime();
   std::vector<NodeId> excluded;
   for (const NodeId server : servers) {
@@ -239,7 +173,7 @@ void Membership::Exclude(const std::vector<NodeId>& servers, std::string_view re
                                runtime::DescribeNodes(environment_.topology(), excluded), reason));
 }
 
-bool Membership::IsPauseAwaited(NodeId server) const {
+bool ReplicaTracker::IsPauseAwaited(NodeId server) const {
   const runtime::Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(server);
   const runtime::Tuning& tuning = environment_.tuning();
@@ -250,7 +184,7 @@ bool Membership::IsPauseAwaited(NodeId server) const {
          silence < tuning.max_pause_duration;
 }
 
-void Membership::ExcludeUnreachableServers() {
+void ReplicaTracker::ExcludeUnreachableServers() {
   std::vector<NodeId> servers = view_.ListServers();
   std::erase_if(servers, [this](NodeId server) {
     return connectivity_.reports().IsReporting(server) || IsPauseAwaited(server);
@@ -263,7 +197,7 @@ void Membership::ExcludeUnreachableServers() {
   ExcludeFaultyServers();
 }
 
-void Membership::ExcludeFaultyServers() {
+void ReplicaTracker::ExcludeFaultyServers() {
   const runtime::Topology& topology = environment_.topology();
   // A lossy server's reports of stalls may have removed the rest of its group.
   const auto is_replacement = [this](NodeId peer) {
@@ -279,7 +213,7 @@ void Membership::ExcludeFaultyServers() {
   }
 }
 
-bool Membership::IsAdmissible(NodeId server) const {
+bool ReplicaTracker::IsAdmissible(NodeId server) const {
   if (view_.Contains(server) || !IsConnected(server)) return false;
   const Server& entry = servers_[server.value()];
   return (!entry.is_excluded_since_commit && IsDueToReturn(server)) ||
@@ -287,13 +221,13 @@ bool Membership::IsAdmissible(NodeId server) const {
          member_counts_[environment_.topology().GetPartition(server).value()] == 0;
 }
 
-bool Membership::IsDueToReturn(NodeId server) const {
+bool ReplicaTracker::IsDueToReturn(NodeId server) const {
   const Server& entry = servers_[server.value()];
   return !IsFaulty(server) &&
          environment_.GetTime() >= entry.exclusion_time + entry.admission_delay;
 }
 
-void Membership::StartAdmissionDelays() {
+void ReplicaTracker::StartAdmissionDelays() {
   for (Server& server : servers_) {
     if (std::exchange(server.is_excluded_since_commit, false)) {
       server.exclusion_time = environment_.GetTime();
@@ -301,7 +235,7 @@ void Membership::StartAdmissionDelays() {
   }
 }
 
-void Membership::AdmitServers() {
+void ReplicaTracker::AdmitServers() {
   joiners_ = {};
   returned_servers_ = {};
   std::vector<NodeId> admitted;
@@ -320,7 +254,7 @@ void Membership::AdmitServers() {
   ExcludeFaultyServers();
 }
 
-void Membership::ChooseReturnedServers() {
+void ReplicaTracker::ChooseReturnedServers() {
   returned_servers_ = {};
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
     if (!view_.Contains(server) && IsConnected(server) && HoldsState(server) &&
@@ -330,11 +264,11 @@ void Membership::ChooseReturnedServers() {
   }
 }
 
-runtime::ServerSet Membership::GetScoringView() const {
+runtime::ServerSet ReplicaTracker::GetScoringView() const {
   return MergeServers(view_, returned_servers_);
 }
 
-void Membership::ChooseJoiners() {
+void ReplicaTracker::ChooseJoiners() {
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
     if (IsAdmissible(server) && servers_[server.value()].status.is_following()) {
       joiners_.Insert(server);
@@ -342,9 +276,9 @@ void Membership::ChooseJoiners() {
   }
 }
 
-runtime::ServerSet Membership::GetNextView() const { return MergeServers(view_, joiners_); }
+runtime::ServerSet ReplicaTracker::GetNextView() const { return MergeServers(view_, joiners_); }
 
-void Membership::FinishAttempt(const wire::StateId& result) {
+void ReplicaTracker::FinishAttempt(const wire::StateId& result) {
   state_ = result;
   returned_servers_ = {};
   const std::vector<NodeId> joiners = std::exchange(joiners_, {}).ListServers();
@@ -354,6 +288,19 @@ void Membership::FinishAttempt(const wire::StateId& result) {
   environment_.Log(runtime::Severity::kInfo,
                    fmt::format("added {} to the view",
                                runtime::DescribeNodes(environment_.topology(), joiners)));
+}
+
+void ReplicaTracker::CheckInvariants() const {
+  const runtime::Topology& topology = environment_.topology();
+  std::vector<uint32_t> member_counts(topology.partition_count);
+  for (const NodeId server : view_.ListServers()) {
+    NEUROCUT_CHECK(server.value() < servers_.size());
+    NEUROCUT_CHECK(!joiners_.Contains(server) && !returned_servers_.Contains(server));
+    NEUROCUT_CHECK(servers_[server.value()].join_version <= Version(state_.version()));
+    ++member_counts[topology.GetPartition(server).value()];
+  }
+  NEUROCUT_CHECK(member_counts == member_counts_);
+  NEUROCUT_CHECK(std::ranges::count(member_counts, 0U) == uncovered_partition_count_);
 }
 
 }  // namespace neurocut::training

@@ -1,0 +1,82 @@
+#include "training/checkpoint_inventory.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace neurocut::training {
+namespace {
+
+size_t CountRequiredDomains(const runtime::Topology& topology) {
+  const std::vector<uint32_t>& domains = topology.failure_domains;
+  return std::min<size_t>(2, std::set(domains.begin(), domains.end()).size());
+}
+
+}  // namespace
+
+CheckpointInventory::CheckpointInventory(const runtime::Topology& topology,
+                                         const ReplicaTracker& replicas)
+    : topology_(topology),
+      replicas_(replicas),
+      required_domain_count_(CountRequiredDomains(topology)) {}
+
+bool CheckpointInventory::HoldsCheckpoint(NodeId server, PartitionId partition,
+                                          const wire::StateId& state) const {
+  const wire::ServerStatus* status = replicas_.FindStatus(server);
+  return status != nullptr &&
+         std::ranges::any_of(status->checkpoints(), [&](const wire::HeldCheckpoint& checkpoint) {
+           return PartitionId(checkpoint.partition()) == partition && checkpoint.state() == state;
+         });
+}
+
+std::vector<std::vector<std::vector<NodeId>>> CheckpointInventory::ListHolders(
+    const std::vector<wire::StateId>& states) const {
+  const uint32_t partition_count = topology_.partition_count;
+  std::vector holders(states.size(), std::vector<std::vector<NodeId>>(partition_count));
+  std::multimap<uint64_t, size_t> indexes;  // Into `states`, by version.
+  for (size_t index = 0; index < states.size(); ++index) {
+    indexes.emplace(states[index].version(), index);
+  }
+  for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
+    const wire::ServerStatus* status = replicas_.FindStatus(server);
+    if (status == nullptr) continue;
+    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
+      if (checkpoint.partition() >= partition_count) continue;
+      for (auto [entry, end] = indexes.equal_range(checkpoint.state().version()); entry != end;
+           ++entry) {
+        if (checkpoint.state() != states[entry->second]) continue;
+        holders[entry->second][checkpoint.partition()].push_back(server);
+      }
+    }
+  }
+  return holders;
+}
+
+bool CheckpointInventory::SpansRequiredDomains(std::span<const NodeId> servers) const {
+  const std::vector<uint32_t>& domains = topology_.failure_domains;
+  return std::ranges::any_of(servers, [&](NodeId server) {
+    return required_domain_count_ == 1 ||
+           domains[server.value()] != domains[servers.front().value()];
+  });
+}
+
+std::optional<PartitionId> CheckpointInventory::FindUnavailable(const wire::StateId& state) const {
+  if (runtime::IsInitialState(state)) return std::nullopt;
+  const std::vector<std::vector<NodeId>> holders = std::move(ListHolders({state}).front());
+  const auto found = std::ranges::find_if(holders, std::ranges::empty);
+  if (found == holders.end()) return std::nullopt;
+  return PartitionId(found - holders.begin());
+}
+
+std::vector<PartitionId> CheckpointInventory::ListUnderReplicated(
+    const wire::StateId& state) const {
+  if (runtime::IsInitialState(state)) return {};
+  const auto holders = ListHolders({state});
+  std::vector<PartitionId> partitions;
+  for (uint32_t index = 0; index < holders.front().size(); ++index) {
+    if (!SpansRequiredDomains(holders.front()[index])) partitions.emplace_back(index);
+  }
+  return partitions;
+}
+
+}  // namespace neurocut::training
