@@ -115,7 +115,8 @@ bool HistoryGuard::CheckServer(NodeId server, const wire::ServerStatus& status,
     return true;
   };
   if (!CheckRecord(server, status.seen_record()) || !check_state(status.state()) ||
-      !std::ranges::all_of(status.checkpoints(), check_state, &wire::HeldCheckpoint::state)) {
+      !std::ranges::all_of(status.storage().checkpoints(), check_state,
+                           &wire::HeldCheckpoint::state)) {
     return false;
   }
   if (notice.lost_states().empty()) return true;

@@ -50,8 +50,8 @@ void ReportTable::ObserveServerStatus(NodeId server, const wire::ServerStatus& s
     entry.loss_time = entry.report_time;
   }
   entry.state = status.has_state() ? std::optional(status.state()) : std::nullopt;
-  entry.has_missing_state = status.has_missing_state();
-  entry.checkpoints = status.checkpoints();
+  entry.has_missing_state = status.sync().has_missing_state();
+  entry.checkpoints = status.storage().checkpoints();
 }
 
 void ReportTable::ObserveVersionRead(NodeId gateway, const wire::VersionRead& read) {

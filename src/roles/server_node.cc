@@ -190,14 +190,15 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
   const bool has_state_changed =
       !desired_state_ || desired_state_->state() != desired_state.state();
   if (has_state_changed &&
-      (desired_state.is_in_view() ? !has_state : has_state || desired_state.sources().empty())) {
+      (desired_state.sync().is_in_view() ? !has_state
+                                         : has_state || desired_state.sync().sources().empty())) {
     RequestStatus();
   }
   desired_state_ = desired_state;
   synchronizer_.HandleDesiredState(desired_state);
-  state::CheckpointRetention retention(desired_state);
+  state::CheckpointRetention retention(desired_state.retention());
   checkpoint_store_.RemoveBefore(retention.first_version, std::move(retention.earlier_versions));
-  for (const wire::CheckpointLocation& copy : desired_state.surplus_snapshots()) {
+  for (const wire::CheckpointLocation& copy : desired_state.storage().surplus_snapshots()) {
     checkpoint_store_.RemoveSurplusCopy(PartitionId(copy.partition()), copy.state());
   }
   checkpoint_store_.ScrubNextChunkIfDue();
@@ -290,9 +291,9 @@ void ServerNode::SendStatus() {
   *status.mutable_timestamp() = clock_.TakeTimestamp();
   *status.mutable_seen_record() = seen_record_;
   if (desired_state_ && !replica_.FindCommitted(desired_state_->state()) &&
-      !(replica_.is_open() && !desired_state_->is_restoring() &&
+      !(replica_.is_open() && !desired_state_->sync().is_restoring() &&
         replica_.newest()->id.version() > desired_state_->state().version())) {
-    *status.mutable_missing_state() = desired_state_->state();
+    *status.mutable_sync()->mutable_missing_state() = desired_state_->state();
   }
   wire::NodeReport& report = *status.mutable_report();
   if (replica_.is_open()) {
@@ -304,20 +305,21 @@ void ServerNode::SendStatus() {
   }
   rollback_.FillStatus(status);
   *status.mutable_attempt_progress() = attempts_.MakeProgressReport(stages_.training_slice_count());
-  status.set_is_following(synchronizer_.is_following());
-  checkpoint_store_.ListCheckpoints(*status.mutable_checkpoints());
-  status.set_is_writing_checkpoint(checkpoint_writer_.is_writing());
+  status.mutable_sync()->set_is_following(synchronizer_.is_following());
+  checkpoint_store_.ListCheckpoints(*status.mutable_storage()->mutable_checkpoints());
+  status.mutable_storage()->set_is_writing_checkpoint(checkpoint_writer_.is_writing());
   for (const Version version : checkpoint_writer_.sent_versions()) {
-    status.add_sent_checkpoint_versions(version.value());
+    status.mutable_storage()->add_sent_checkpoint_versions(version.value());
   }
   for (const Version version : checkpoint_writer_.own_versions()) {
-    status.add_own_checkpoint_versions(version.value());
+    status.mutable_storage()->add_own_checkpoint_versions(version.value());
   }
-  status.set_scrubbed_checkpoint_version(scrubber_.GetScrubbedCheckpointVersion().value());
-  status.set_scrubbed_state_version(scrubber_.GetScrubbedStateVersion().value());
-  status.set_suspicion_id(scrubber_.suspicion_id());
+  status.mutable_scrub()->set_scrubbed_checkpoint_version(
+      scrubber_.GetScrubbedCheckpointVersion().value());
+  status.mutable_scrub()->set_scrubbed_state_version(scrubber_.GetScrubbedStateVersion().value());
+  status.mutable_scrub()->set_suspicion_id(scrubber_.suspicion_id());
   report.set_corruption_count(scrubber_.corruption_count());
-  status.set_has_disk_error(checkpoint_store_.has_disk_error());
+  status.mutable_storage()->set_has_disk_error(checkpoint_store_.has_disk_error());
   status.set_scored_rows_per_second(load_.scored_rows_per_second);
   report.set_status_count(++status_count_);
   report.set_busy_fraction(load_.busy_fraction);

@@ -11,14 +11,12 @@ namespace neurocut::state {
 // The checkpoints that the coordinator still needs. Their number is bounded also while no
 // checkpoint completes.
 struct CheckpointRetention {
-  explicit CheckpointRetention(const wire::DesiredState& desired_state)
-      : first_version(std::max(desired_state.newest_complete_version(),
-                               desired_state.abandoned_before_version())),
-        earlier_versions{Version(desired_state.oldest_needed_version()),
-                         Version(desired_state.fallback_candidate_version()),
-                         Version(desired_state.newest_complete_version()),
-                         Version(desired_state.committing_version())} {
-    for (const uint64_t version : desired_state.snapshot_versions()) {
+  explicit CheckpointRetention(const wire::RetentionPlan& plan)
+      : first_version(std::max(plan.newest_complete_version(), plan.abandoned_before_version())),
+        earlier_versions{
+            Version(plan.oldest_needed_version()), Version(plan.fallback_candidate_version()),
+            Version(plan.newest_complete_version()), Version(plan.committing_version())} {
+    for (const uint64_t version : plan.snapshot_versions()) {
       earlier_versions.emplace_back(version);
     }
   }

@@ -28,10 +28,12 @@ const wire::StateId* CheckpointWriter::ChooseTarget(const wire::DesiredState& de
   uint64_t written_version = own_checkpoint_version_.value();
   if (chain_) written_version = chain_->state.version();
   if (stream_) written_version = stream_->request.state->id.version();
-  for (const wire::StateId& snapshot : desired_state.recent_snapshots()) {
+  for (const wire::StateId& snapshot : desired_state.storage().recent_snapshots()) {
     if (snapshot.version() > written_version && replica_.FindCommitted(snapshot)) return &snapshot;
   }
-  return desired_state.has_checkpoint_target() ? &desired_state.checkpoint_target() : nullptr;
+  return desired_state.storage().has_checkpoint_target()
+             ? &desired_state.storage().checkpoint_target()
+             : nullptr;
 }
 
 void CheckpointWriter::AddOwnVersion(Version version) {
@@ -40,7 +42,7 @@ void CheckpointWriter::AddOwnVersion(Version version) {
 }
 
 void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_state) {
-  const CheckpointRetention retention(desired_state);
+  const CheckpointRetention retention(desired_state.retention());
   for (std::set<Version>* versions : {&sent_versions_, &own_versions_}) {
     std::erase_if(*versions, [&](Version version) { return !retention.Contains(version); });
   }
@@ -58,13 +60,14 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
   replica_.CommitThrough(CommittedStateId(target));
   StateHandle state = replica_.FindCommitted(target);
   if (!state) return;
-  std::vector<NodeId> checkpoint_replicas(desired_state.remote_checkpoint_replicas().begin(),
-                                          desired_state.remote_checkpoint_replicas().end());
+  std::vector<NodeId> checkpoint_replicas(
+      desired_state.storage().remote_checkpoint_replicas().begin(),
+      desired_state.storage().remote_checkpoint_replicas().end());
   checkpoint_replicas.push_back(self);
   std::ranges::sort(checkpoint_replicas);
   Request request{std::move(state), std::move(checkpoint_replicas)};
   // Only a write can show that a disk works again, and an idle cluster names no new state.
-  if (HasOwnCheckpoint(request) && !desired_state.remote_replica_lacks_checkpoint() &&
+  if (HasOwnCheckpoint(request) && !desired_state.storage().remote_replica_lacks_checkpoint() &&
       !store_.has_disk_error()) {
     return AddOwnVersion(request.state->version());
   }

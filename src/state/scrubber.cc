@@ -46,10 +46,10 @@ void Scrubber::ObserveTrainingPass(Version base_version) {
 }
 
 void Scrubber::HandleDesiredState(const wire::DesiredState& desired_state) {
-  if (desired_state.resolved_suspicion_id() == suspicion_id_) suspicion_id_ = 0;
+  if (desired_state.scrub().resolved_suspicion_id() == suspicion_id_) suspicion_id_ = 0;
   committed_version_ = Version(desired_state.state().version());
-  awaited_version_ = Version(desired_state.awaited_scrub_version());
-  may_train_ = desired_state.is_in_view();
+  awaited_version_ = Version(desired_state.scrub().awaited_scrub_version());
+  may_train_ = desired_state.sync().is_in_view();
   if (may_train_) idle_check_count_ = 0;
 }
 

@@ -6,7 +6,7 @@ namespace neurocut::state {
 
 void SnapshotCopier::HandleDesiredState(const wire::DesiredState& desired_state) {
   if (reader_ && (reader_->HasFailed() || environment_.GetTime() >= ack_deadline_)) reader_.reset();
-  const wire::CheckpointLocation& snapshot = desired_state.missing_snapshot();
+  const wire::CheckpointLocation& snapshot = desired_state.storage().missing_snapshot();
   const PartitionId partition(snapshot.partition());
   if (reader_ || snapshot.sources().empty() || store_.Holds(partition, snapshot.state())) return;
   reader_.emplace(environment_, partition, snapshot.state(),

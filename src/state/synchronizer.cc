@@ -25,24 +25,27 @@ Synchronizer::Synchronizer(runtime::Environment& environment, const model::Netwo
       source_rotation_(environment.DrawRandomBits()) {}
 
 void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
-  const bool was_restoring = desired_state_ && desired_state_->is_restoring();
-  if (desired_state.is_restoring() &&
+  const bool was_restoring = desired_state_ && desired_state_->sync().is_restoring();
+  if (desired_state.sync().is_restoring() &&
       (!was_restoring || desired_state_->state() != desired_state.state())) {
     transfer_.reset();
     retry_time_ = kDistantPast;
   }
   // A source that the coordinator has replaced may be unreachable, so its timeout is not awaited.
-  if (transfer_ && (desired_state.is_restoring() || transfer_->source != environment_.self())) {
+  if (transfer_ &&
+      (desired_state.sync().is_restoring() || transfer_->source != environment_.self())) {
     const auto& sources = transfer_->request.snapshot_request().reads_checkpoint()
-                              ? desired_state.checkpoint_replicas()
-                              : desired_state.sources();
+                              ? desired_state.sync().checkpoint_replicas()
+                              : desired_state.sync().sources();
     if (std::ranges::count(sources, transfer_->source.value()) == 0 &&
-        desired_state.sources_size() + desired_state.checkpoint_replicas_size() != 0) {
+        desired_state.sync().sources_size() + desired_state.sync().checkpoint_replicas_size() !=
+            0) {
       FailTransfer();
     }
   }
   desired_state_ = desired_state;
-  if (desired_state.is_in_view() || desired_state.is_restoring()) is_following_ = false;
+  if (desired_state.sync().is_in_view() || desired_state.sync().is_restoring())
+    is_following_ = false;
 }
 
 TimePoint Synchronizer::Advance() {
@@ -71,23 +74,23 @@ TimePoint Synchronizer::Advance() {
 
 bool Synchronizer::ChooseRequest() {
   const wire::DesiredState& desired_state = *desired_state_;
-  const bool has_sources = !desired_state.sources().empty();
-  if (!desired_state.is_restoring()) {
+  const bool has_sources = !desired_state.sync().sources().empty();
+  if (!desired_state.sync().is_restoring()) {
     if (!has_sources) return true;
     if (!replica_.is_open() || needs_snapshot_) {
       // In the view, further training passes would keep the check from ending.
-      if (!desired_state.is_in_view() && !check_replica_()) return false;
+      if (!desired_state.sync().is_in_view() && !check_replica_()) return false;
       // Loading the file verifies it. After a peer's copy, CheckpointWriter would write it again.
       const bool is_local = HasLocalCheckpoint(desired_state.state()) &&
                             !std::exchange(has_tried_local_checkpoint_, true);
-      StartTransfer(is_local ? environment_.self() : ChooseSource(desired_state.sources()),
+      StartTransfer(is_local ? environment_.self() : ChooseSource(desired_state.sync().sources()),
                     is_local);
-    } else if (!desired_state.is_in_view()) {
+    } else if (!desired_state.sync().is_in_view()) {
       RequestDelta();
     }
     return true;
   }
-  if (desired_state.is_in_view() ||
+  if (desired_state.sync().is_in_view() ||
       (replica_.is_open() && replica_.newest()->id == desired_state.state())) {
     // The replay may advance the replica before the next desired state, and this one must not undo
     // it.
@@ -95,13 +98,13 @@ bool Synchronizer::ChooseRequest() {
     return true;
   }
   if (!check_replica_()) return false;
-  const auto& checkpoint_replicas = desired_state.checkpoint_replicas();
+  const auto& checkpoint_replicas = desired_state.sync().checkpoint_replicas();
   if (runtime::IsInitialState(desired_state.state())) {
     LoadInitialNetwork();
   } else if (std::ranges::count(checkpoint_replicas, environment_.self().value()) != 0) {
     StartTransfer(environment_.self(), true);
   } else if (has_sources) {
-    StartTransfer(ChooseSource(desired_state.sources()), false);
+    StartTransfer(ChooseSource(desired_state.sync().sources()), false);
   } else if (!checkpoint_replicas.empty()) {
     StartTransfer(ChooseSource(checkpoint_replicas), true);
   }
@@ -166,7 +169,7 @@ void Synchronizer::StartLoading() {
 void Synchronizer::RequestDelta() {
   wire::Envelope message;
   *message.mutable_delta_request()->mutable_after() = replica_.newest()->id;
-  environment_.Send(ChooseSource(desired_state_->sources()), message);
+  environment_.Send(ChooseSource(desired_state_->sync().sources()), message);
   retry_time_ = environment_.GetTime() + environment_.tuning().GetReplyTimeout();
 }
 
@@ -205,7 +208,7 @@ void Synchronizer::StartTransfer(NodeId source, bool reads_checkpoint) {
   request.set_transfer_id(environment_.DrawRandomBits());
   request.set_partition(environment_.topology().GetPartition(environment_.self()).value());
   request.set_reads_checkpoint(reads_checkpoint);
-  if (desired_state_->is_restoring() || reads_checkpoint) {
+  if (desired_state_->sync().is_restoring() || reads_checkpoint) {
     *request.mutable_state() = desired_state_->state();
   }
   SendTransferRequest();
@@ -230,7 +233,7 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
   if (replica_.is_open()) {
     // Only a restore may give up a state for an older one.
     if (replica_.newest()->version() >= version &&
-        !(desired_state_ && desired_state_->is_restoring())) {
+        !(desired_state_ && desired_state_->sync().is_restoring())) {
       return FailTransfer();
     }
     if (!check_replica_()) return FailTransfer();
@@ -243,7 +246,8 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
   // steps changed.
   const bool may_hold_undone_steps =
       desired_state_ && newest_written_version_ > network_.settings().initial_version &&
-      newest_written_version_ < std::min(version, Version(desired_state_->last_rollback_version()));
+      newest_written_version_ <
+          std::min(version, Version(desired_state_->sync().last_rollback_version()));
   // A restore ends the exports, because its replay may show that their versions are wrong.
   if (newest_written_version_ > version) return LoadInitialNetwork();
   if (may_hold_undone_steps) {
@@ -326,7 +330,7 @@ void Synchronizer::VerifySnapshot(ReplicaState state) {
                        .range_digests = std::move(restored.range_digests),
                        .is_from_local_checkpoint = transfer.source == environment_.self()});
         exports_.ResumeLeases();
-        if (desired_state_ && desired_state_->is_restoring()) desired_state_.reset();
+        if (desired_state_ && desired_state_->sync().is_restoring()) desired_state_.reset();
         report_progress_();
       });
 }

@@ -83,18 +83,18 @@ void Administrator::Supervise(const wire::Record& head) {
 }
 
 void Administrator::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
-  if (!state_) return desired_state.clear_newest_complete_version();
+  if (!state_) return desired_state.mutable_retention()->clear_newest_complete_version();
   for (const wire::Snapshot& snapshot : state_->snapshots()) {
     const wire::StateId& state = snapshot.record().state();
-    desired_state.add_snapshot_versions(state.version());
-    if (state.version() >
-            std::max(desired_state.oldest_needed_version(), state_->last_rollback_version()) &&
+    desired_state.mutable_retention()->add_snapshot_versions(state.version());
+    if (state.version() > std::max(desired_state.retention().oldest_needed_version(),
+                                   state_->last_rollback_version()) &&
         parts_.checkpoints.IsWriter(server)) {
-      *desired_state.add_recent_snapshots() = state;
+      *desired_state.mutable_storage()->add_recent_snapshots() = state;
     }
   }
-  desired_state.set_awaited_scrub_version(awaited_scrub_version_);
-  desired_state.set_last_rollback_version(state_->last_rollback_version());
+  desired_state.mutable_scrub()->set_awaited_scrub_version(awaited_scrub_version_);
+  desired_state.mutable_sync()->set_last_rollback_version(state_->last_rollback_version());
   copies_.FillDesiredState(server, desired_state);
   if (rollback_) rollback_->FillDesiredState(server, desired_state);
 }

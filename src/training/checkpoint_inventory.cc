@@ -24,9 +24,11 @@ bool CheckpointInventory::HoldsCheckpoint(NodeId server, PartitionId partition,
                                           const wire::StateId& state) const {
   const wire::ServerStatus* status = replicas_.FindStatus(server);
   return status != nullptr &&
-         std::ranges::any_of(status->checkpoints(), [&](const wire::HeldCheckpoint& checkpoint) {
-           return PartitionId(checkpoint.partition()) == partition && checkpoint.state() == state;
-         });
+         std::ranges::any_of(status->storage().checkpoints(),
+                             [&](const wire::HeldCheckpoint& checkpoint) {
+                               return PartitionId(checkpoint.partition()) == partition &&
+                                      checkpoint.state() == state;
+                             });
 }
 
 std::vector<std::vector<std::vector<NodeId>>> CheckpointInventory::ListHolders(
@@ -40,7 +42,7 @@ std::vector<std::vector<std::vector<NodeId>>> CheckpointInventory::ListHolders(
   for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status == nullptr) continue;
-    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
+    for (const wire::HeldCheckpoint& checkpoint : status->storage().checkpoints()) {
       if (checkpoint.partition() >= partition_count) continue;
       for (auto [entry, end] = indexes.equal_range(checkpoint.state().version()); entry != end;
            ++entry) {

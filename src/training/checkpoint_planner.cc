@@ -15,7 +15,7 @@ bool HaveDifferentFiles(const wire::ServerStatus* writer, const wire::ServerStat
   if (writer == nullptr) return false;
   std::set<uint64_t> stream_ids;
   for (const wire::ServerStatus* status : {writer, &remote_replica}) {
-    for (const wire::HeldCheckpoint& copy : status->checkpoints()) {
+    for (const wire::HeldCheckpoint& copy : status->storage().checkpoints()) {
       if (PartitionId(copy.partition()) == partition && copy.state() == state) {
         stream_ids.insert(copy.stream_id());
       }
@@ -44,7 +44,7 @@ CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
 
 bool CheckpointPlanner::HasWorkingDisk(NodeId server, bool accepts_stalled_disk) const {
   const wire::ServerStatus* status = replicas_.FindStatus(server);
-  return status != nullptr && !status->has_disk_error() &&
+  return status != nullptr && !status->storage().has_disk_error() &&
          (accepts_stalled_disk || !status->failures().is_disk_stalled());
 }
 
@@ -102,12 +102,12 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
        partition = partition.GetNext()) {
     const auto is_checkpoint_replica = [&](NodeId server) {
       const wire::ServerStatus* status = replicas_.FindStatus(server);
-      if (status == nullptr || status->scrubbed_checkpoint_version() < min_version ||
-          std::ranges::count(status->own_checkpoint_versions(), version) == 0) {
+      if (status == nullptr || status->scrub().scrubbed_checkpoint_version() < min_version ||
+          std::ranges::count(status->storage().own_checkpoint_versions(), version) == 0) {
         return false;
       }
       return inventory_.HoldsCheckpoint(server, partition, checkpoint.state()) ||
-             (std::ranges::count(status->sent_checkpoint_versions(), version) != 0 &&
+             (std::ranges::count(status->storage().sent_checkpoint_versions(), version) != 0 &&
               !get_holders(partition).empty());
     };
     if (std::ranges::none_of(topology.ListGroupMembers(partition), is_checkpoint_replica))
@@ -122,13 +122,13 @@ bool CheckpointPlanner::PrecedesSuspectSteps(const wire::StateId& state) const {
   for (NodeId server; server.value() < environment_.topology().server_count();
        server = server.GetNext()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
-    if (status != nullptr && status->suspicion_id() != 0) return false;
+    if (status != nullptr && status->scrub().suspicion_id() != 0) return false;
     if (cleared_versions_[server.value()] >= state.version()) continue;
     if (!replicas_.view().Contains(server) &&
         environment_.GetTime() - contact_times_[server.value()] > absence_timeout) {
       continue;
     }
-    if (status == nullptr || status->scrubbed_state_version() < state.version()) {
+    if (status == nullptr || status->scrub().scrubbed_state_version() < state.version()) {
       return false;
     }
   }
@@ -148,7 +148,7 @@ bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partition
         std::ranges::any_of(members, [this](NodeId server) { return HasWorkingDisk(server); });
     return std::ranges::any_of(members, [&](NodeId server) {
       const wire::ServerStatus* status = replicas_.FindStatus(server);
-      return status != nullptr && status->is_writing_checkpoint() &&
+      return status != nullptr && status->storage().is_writing_checkpoint() &&
              !(status->failures().is_disk_stalled() && has_working_disk);
     });
   });
@@ -168,9 +168,9 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
   for (NodeId server; server.value() < contact_times_.size(); server = server.GetNext()) {
     const bool is_in_view = replicas_.view().Contains(server);
     const wire::ServerStatus* status = replicas_.FindStatus(server);
-    if (status != nullptr && status->suspicion_id() == 0) {
+    if (status != nullptr && status->scrub().suspicion_id() == 0) {
       uint64_t& cleared_version = cleared_versions_[server.value()];
-      cleared_version = std::max(cleared_version, status->scrubbed_state_version());
+      cleared_version = std::max(cleared_version, status->scrub().scrubbed_state_version());
     }
     std::optional<uint64_t>& incarnation = incarnations_[server.value()];
     if (status != nullptr && (is_in_view || !incarnation)) {
@@ -250,12 +250,14 @@ void CheckpointPlanner::FillRecord(wire::Record& record) {
 
 void CheckpointPlanner::FillRetention(const wire::Record& head,
                                       wire::DesiredState& desired_state) const {
-  desired_state.set_oldest_needed_version(head.previous_checkpoint().state().version());
-  desired_state.set_fallback_candidate_version(
+  desired_state.mutable_retention()->set_oldest_needed_version(
+      head.previous_checkpoint().state().version());
+  desired_state.mutable_retention()->set_fallback_candidate_version(
       (fallback_candidate_ ? *fallback_candidate_ : head.fallback_candidate()).state().version());
-  desired_state.set_newest_complete_version(head.checkpoint().state().version());
-  desired_state.set_abandoned_before_version(previous_target_version_);
-  desired_state.set_committing_version(committing_version_);
+  desired_state.mutable_retention()->set_newest_complete_version(
+      head.checkpoint().state().version());
+  desired_state.mutable_retention()->set_abandoned_before_version(previous_target_version_);
+  desired_state.mutable_retention()->set_committing_version(committing_version_);
 }
 
 void CheckpointPlanner::Reset() {
@@ -294,7 +296,7 @@ void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
                                          wire::DesiredState& desired_state) const {
   if (!IsWriter(server)) return;
   const bool has_target = target_ && !is_recovering;
-  if (has_target) *desired_state.mutable_checkpoint_target() = target_->state();
+  if (has_target) *desired_state.mutable_storage()->mutable_checkpoint_target() = target_->state();
   const runtime::Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(server);
   const std::vector<NodeId>& members = writers_[partition.value()];
@@ -311,9 +313,9 @@ void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
                            partition, target_->state());
     // A substitute got the writer's file while this replica was down.
     if (has_other_file && IsTargetFileReplicated(server)) continue;
-    desired_state.add_remote_checkpoint_replicas(remote_replica.value());
+    desired_state.mutable_storage()->add_remote_checkpoint_replicas(remote_replica.value());
     if (has_target && (!has_copy || has_other_file)) {
-      desired_state.set_remote_replica_lacks_checkpoint(true);
+      desired_state.mutable_storage()->set_remote_replica_lacks_checkpoint(true);
     }
   }
 }

@@ -79,13 +79,15 @@ void CopyPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_st
   };
   if (const auto found = missing_copies_.find(server); found != missing_copies_.end()) {
     const auto copy = std::ranges::find_if_not(found->second, std::bind_front(holds, server));
-    if (copy != found->second.end()) *desired_state.mutable_missing_snapshot() = *copy;
+    if (copy != found->second.end())
+      *desired_state.mutable_storage()->mutable_missing_snapshot() = *copy;
   }
   const auto found = surplus_copies_.find(server);
   if (found == surplus_copies_.end()) return;
   for (const wire::CheckpointLocation& copy : found->second) {
     const auto remains = [&](uint32_t source) { return holds(NodeId(source), copy); };
-    if (std::ranges::all_of(copy.sources(), remains)) *desired_state.add_surplus_snapshots() = copy;
+    if (std::ranges::all_of(copy.sources(), remains))
+      *desired_state.mutable_storage()->add_surplus_snapshots() = copy;
   }
 }
 

@@ -12,8 +12,9 @@ wire::Envelope DesiredStateBuilder::BuildDesiredState(NodeId server,
   *desired_state.mutable_timestamp() = timestamp;
   desired_state.set_epoch(epoch_.value());
   *desired_state.mutable_state() = replicas_.state();
-  desired_state.set_is_in_view(replicas_.view().Contains(server));
-  for (const NodeId source : ChooseSources(server)) desired_state.add_sources(source.value());
+  desired_state.mutable_sync()->set_is_in_view(replicas_.view().Contains(server));
+  for (const NodeId source : ChooseSources(server))
+    desired_state.mutable_sync()->add_sources(source.value());
   if (head != nullptr) {
     *desired_state.mutable_head() = replication::MakeRecordId(*head);
     checkpoints_.FillRetention(*head, desired_state);

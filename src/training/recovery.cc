@@ -19,7 +19,7 @@ void Recovery::UpdateSuspicions() {
   const runtime::Topology& topology = environment_.topology();
   for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
-    const uint64_t id = status == nullptr ? 0 : status->suspicion_id();
+    const uint64_t id = status == nullptr ? 0 : status->scrub().suspicion_id();
     if (id == 0 || id == resolved_suspicions_[server]) continue;
     if (std::exchange(open_suspicions_[server], id) == id) continue;
     environment_.Log(runtime::Severity::kWarning,
@@ -60,7 +60,7 @@ bool Recovery::MaySupplyState(NodeId server) const {
            environment_.tuning().GetStatusTimeout(environment_.topology()) +
                environment_.tuning().max_pause_duration;
   }
-  if ((status->has_missing_state() && status->missing_state() == replicas_.state()) ||
+  if ((status->sync().has_missing_state() && status->sync().missing_state() == replicas_.state()) ||
       IsAheadOfReplay(server)) {
     return false;
   }
@@ -199,16 +199,16 @@ void Recovery::FinishRestoreIfReady(const wire::Record& head) {
 
 void Recovery::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
   if (const auto found = resolved_suspicions_.find(server); found != resolved_suspicions_.end()) {
-    desired_state.set_resolved_suspicion_id(found->second);
+    desired_state.mutable_scrub()->set_resolved_suspicion_id(found->second);
   }
   if (!is_restoring_) return;
-  desired_state.set_is_restoring(true);
-  if (desired_state.is_in_view()) return;
+  desired_state.mutable_sync()->set_is_restoring(true);
+  if (desired_state.sync().is_in_view()) return;
   const replication::ReportTable& reports = connectivity_.reports();
   const PartitionId partition = environment_.topology().GetPartition(server);
   for (const NodeId checkpoint_replica : reports.links().SelectConnected(
            server, reports.ListCheckpointReplicas(position_->state())[partition.value()])) {
-    desired_state.add_checkpoint_replicas(checkpoint_replica.value());
+    desired_state.mutable_sync()->add_checkpoint_replicas(checkpoint_replica.value());
   }
 }
 

@@ -79,9 +79,9 @@ void ReplicaTracker::HandleStatus(NodeId server, wire::ServerStatus status) {
   entry.status = std::move(status);
   entry.status_time = environment_.GetTime();
   // A report of an older missing state may have been sent before the server joined.
-  if (view_.Contains(server) && entry.status.has_missing_state() &&
-      Version(entry.status.missing_state().version()) >= entry.join_version &&
-      entry.status.missing_state().version() <= state_.version()) {
+  if (view_.Contains(server) && entry.status.sync().has_missing_state() &&
+      Version(entry.status.sync().missing_state().version()) >= entry.join_version &&
+      entry.status.sync().missing_state().version() <= state_.version()) {
     Exclude({server}, "it does not hold the committed state");
   }
 }
@@ -162,7 +162,7 @@ void ReplicaTracker::Exclude(const std::vector<NodeId>& servers, std::string_vie
     entry.exclusion_time = now;
     entry.is_excluded_since_commit = true;
     // Only a later report can show that it is back.
-    entry.status.set_is_following(false);
+    entry.status.mutable_sync()->set_is_following(false);
     if (entry.status.state() == state_) entry.status.clear_state();
     excluded.push_back(server);
   }
@@ -270,7 +270,7 @@ runtime::ServerSet ReplicaTracker::GetScoringView() const {
 
 void ReplicaTracker::ChooseJoiners() {
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
-    if (IsAdmissible(server) && servers_[server.value()].status.is_following()) {
+    if (IsAdmissible(server) && servers_[server.value()].status.sync().is_following()) {
       joiners_.Insert(server);
     }
   }

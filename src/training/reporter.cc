@@ -112,7 +112,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
     entry.set_seconds_since_view_exit(ToSeconds(environment_.GetTime() - time));
   }
   if (status == nullptr) return;
-  entry.set_has_disk_error(status->has_disk_error());
+  entry.set_has_disk_error(status->storage().has_disk_error());
   if (status->failures().is_disk_stalled()) entry.set_lag_reason("stalled disk");
   entry.set_version(status->state().version());
   report.set_scored_rows_per_second(report.scored_rows_per_second() +
@@ -127,7 +127,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
     entry.set_health(wire::NodeReport::LOADING);
   } else if (head != nullptr && replicas_.IsInSync(server) &&
              runtime::ServerSet(head->view()).Contains(server) &&
-             replicas_.state() == head->state() && !status->has_disk_error() &&
+             replicas_.state() == head->state() && !status->storage().has_disk_error() &&
              !status->failures().is_disk_stalled() &&
              !std::ranges::binary_search(under_replicated, topology.GetPartition(server)) &&
              (!checkpoints_.IsWriter(server) || holds(head->checkpoint()) ||

@@ -251,7 +251,7 @@ void RollbackDriver::FillDesiredState(NodeId server, wire::DesiredState& desired
       sources.Add(source.value());
     }
   };
-  if (phase_ == Phase::kPreparing && desired_state.is_in_view()) {
+  if (phase_ == Phase::kPreparing && desired_state.sync().is_in_view()) {
     *desired_state.mutable_rollback()->mutable_id() = id_;
     wire::CheckpointLocation& location = *desired_state.mutable_rollback()->mutable_snapshot();
     location.set_partition(partition.value());
@@ -259,11 +259,11 @@ void RollbackDriver::FillDesiredState(NodeId server, wire::DesiredState& desired
     add_sources(*location.mutable_sources());
   } else if (phase_ == Phase::kRestoringHalf && restoring_servers_.Contains(server)) {
     *desired_state.mutable_state() = snapshot_.state();
-    desired_state.set_is_restoring(true);
+    desired_state.mutable_sync()->set_is_restoring(true);
     // A late message then cannot make the server restore again after the commit.
-    desired_state.set_is_in_view(HasRestored(server));
-    desired_state.clear_sources();
-    add_sources(*desired_state.mutable_checkpoint_replicas());
+    desired_state.mutable_sync()->set_is_in_view(HasRestored(server));
+    desired_state.mutable_sync()->clear_sources();
+    add_sources(*desired_state.mutable_sync()->mutable_checkpoint_replicas());
   }
 }
 

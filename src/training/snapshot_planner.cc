@@ -40,7 +40,7 @@ uint64_t SnapshotPlanner::GetMaxServerBytes(const std::vector<uint64_t>& state_v
     const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status == nullptr) continue;
     uint64_t byte_count = 0;
-    for (const wire::HeldCheckpoint& checkpoint : status->checkpoints()) {
+    for (const wire::HeldCheckpoint& checkpoint : status->storage().checkpoints()) {
       if (!std::ranges::binary_search(state_versions, checkpoint.state().version())) continue;
       // A copy that stands in for a failed server is deleted when that returns.
       if (const PartitionId partition(checkpoint.partition());

@@ -156,7 +156,7 @@ TEST_F(HistoryGuardTest, NamesALostStateThatPrecedesTheLogByItsAttemptNumber) {
   loss.set_epoch(1'000'000);
   loss.set_first_version(record.version() + 1);
   guard_.ObserveAcceptedLoss(loss);
-  wire::StateId& state = *status.add_checkpoints()->mutable_state();
+  wire::StateId& state = *status.mutable_storage()->add_checkpoints()->mutable_state();
   state.set_version(old_record.version());
   state.mutable_attempt()->set_epoch(old_record.epoch());
   const auto is_kept = [&](uint64_t attempt_number) {

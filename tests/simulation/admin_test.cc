@@ -206,7 +206,7 @@ TEST(AdminTest, RollbackAboveTheMemoryLimitRestoresOnlyServersThatReachEachOther
     // Server 0 serves until the commit, and then copies from a peer. Only a recovery restores it.
     bool has_recovery = false;
     run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
-      has_recovery |= receiver == NodeId(0) && message.desired_state().is_restoring();
+      has_recovery |= receiver == NodeId(0) && message.desired_state().sync().is_restoring();
       return true;
     });
     admin.Commit(MakeRollback(snapshot.version()));
@@ -228,7 +228,7 @@ TEST(AdminTest, RollbackDoesNotWaitForASlowServer) {
     const TimePoint start_time = run.scheduler.now();
     run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
       const wire::DesiredState& state = message.desired_state();
-      return receiver != slow_server || !(state.has_rollback() || state.is_restoring()) ||
+      return receiver != slow_server || !(state.has_rollback() || state.sync().is_restoring()) ||
              run.scheduler.now() > start_time + 20s;
     });
     admin.Commit(MakeRollback(snapshot.version()));
@@ -249,7 +249,7 @@ TEST(AdminTest, KnownIssueRollbackWaitsForTheOnlySpareServer) {
     const NodeId slow_server(run.cluster.topology().server_count() - 1);
     const TimePoint end_time = run.scheduler.now() + 20s;
     run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
-      return receiver != slow_server || !message.desired_state().is_restoring() ||
+      return receiver != slow_server || !message.desired_state().sync().is_restoring() ||
              run.scheduler.now() > end_time;
     });
     admin.Commit(MakeRollback(snapshot.version()));
@@ -272,7 +272,8 @@ TEST(AdminTest, RollbackIsRefusedIfTheOnlySpareServerKeepsRestarting) {
         wire::Timestamp& timestamp = *message.mutable_server_status()->mutable_timestamp();
         timestamp.set_incarnation(timestamp.incarnation() + elapsed / 1s);
       }
-      return receiver != failing_server || !message.desired_state().is_restoring() || elapsed > 20s;
+      return receiver != failing_server || !message.desired_state().sync().is_restoring() ||
+             elapsed > 20s;
     });
     const Status status = admin.Call(MakeRollback(snapshot.version())).status();
     run.cluster.set_interceptor(nullptr);
@@ -295,7 +296,8 @@ TEST(AdminTest, RollbackOutlastsOneQuickRestartOfTheOnlySpareServer) {
         wire::Timestamp& timestamp = *message.mutable_server_status()->mutable_timestamp();
         timestamp.set_incarnation(timestamp.incarnation() + 1);
       }
-      return receiver != spare_server || !message.desired_state().is_restoring() || elapsed > 3s;
+      return receiver != spare_server || !message.desired_state().sync().is_restoring() ||
+             elapsed > 3s;
     });
     admin.Commit(MakeRollback(snapshot.version()));
     run.cluster.set_interceptor(nullptr);

@@ -109,7 +109,7 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
                                                : Branch::kRestoreFromOtherDisk);
     case wire::Envelope::kDesiredState:
       return Count(Branch::kRestoreFromPreviousCheckpoint,
-                   message.desired_state().is_restoring() &&
+                   message.desired_state().sync().is_restoring() &&
                        message.desired_state().state().version() <
                            decision_.record().checkpoint().state().version());
     case wire::Envelope::kCheckpointWrite:

@@ -275,7 +275,8 @@ TEST(HealthTest, LostSnapshotIsReportedUntilItIsDeleted) {
     const wire::Record snapshot = CreateSnapshot(run, admin);
     run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
       if (!message.has_server_status()) return true;
-      auto& checkpoints = *message.mutable_server_status()->mutable_checkpoints();
+      auto& checkpoints =
+          *message.mutable_server_status()->mutable_storage()->mutable_checkpoints();
       const auto found =
           std::ranges::find(checkpoints, snapshot.state(), &wire::HeldCheckpoint::state);
       if (found != checkpoints.end()) checkpoints.erase(found);

@@ -34,7 +34,7 @@ TEST(LastingFaultTest, ReplayRestartsIfTheOnlyConnectedMemberIsAheadOfIt) {
         run.cluster.network().AddCut({NodeId(2)}, other_group, CutKind::kDrop, 20s);
         run.cluster.network().AddCut(other_group, {NodeId(2)}, CutKind::kDrop, 20s);
       }
-      return is_cut || receiver != NodeId(0) || !message.desired_state().is_restoring();
+      return is_cut || receiver != NodeId(0) || !message.desired_state().sync().is_restoring();
     });
     for (const NodeId server : other_group) run.cluster.Kill(server, Crash::kProcess, 100ms);
     EXPECT_TRUE(run.scheduler.RunUntil([&] { return is_cut; }, 10s));
@@ -58,7 +58,7 @@ TEST(KnownIssueTest, RestartOfAGroupBesideHungCheckpointDisksStopsScores) {
     run.scheduler.RunFor(8s);
     runtime::ServerSet holders;
     run.cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
-      if (!message.server_status().checkpoints().empty()) holders.Insert(sender);
+      if (!message.server_status().storage().checkpoints().empty()) holders.Insert(sender);
       return true;
     });
     run.scheduler.RunFor(200ms);

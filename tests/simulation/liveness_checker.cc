@@ -27,7 +27,7 @@ LivenessChecker::LivenessChecker(Simulation& simulation, uint32_t min_gateway_co
 
 void LivenessChecker::OnSend(NodeId /*sender*/, std::span<const NodeId> /*receivers*/,
                              const wire::Envelope& message) {
-  is_recovering_ |= message.desired_state().is_restoring();
+  is_recovering_ |= message.desired_state().sync().is_restoring();
   if (is_recovering_ && message.prepare().result().version() > replayed_version_) {
     replayed_version_ = message.prepare().result().version();
     is_replaying_ = true;

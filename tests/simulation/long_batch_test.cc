@@ -213,7 +213,7 @@ class ConsecutiveStepsTest : public LongBatchTest {
                  {.base_step_memory_bytes = kBaseBytes});
     run_->cluster.set_interceptor([this](NodeId, NodeId, wire::Envelope& message) {
       peak_bytes_ = std::max(peak_bytes_, message.server_status().report().parameter_bytes());
-      is_writing_checkpoint_ |= message.server_status().is_writing_checkpoint();
+      is_writing_checkpoint_ |= message.server_status().storage().is_writing_checkpoint();
       return true;
     });
     run_->scheduler.RunFor(1s);

@@ -142,8 +142,8 @@ TEST(LongFaultsTest, LogIsTrimmedAlthoughCoordinatorsChangeDuringEveryScrub) {
       wire::ServerStatus& status = *message.mutable_server_status();
       std::map<TimePoint, uint64_t>& versions = scrubbed_versions[sender];
       versions.emplace(kDistantPast, 0);
-      versions[run.scheduler.now()] = status.scrubbed_checkpoint_version();
-      status.set_scrubbed_checkpoint_version(
+      versions[run.scheduler.now()] = status.scrub().scrubbed_checkpoint_version();
+      status.mutable_scrub()->set_scrubbed_checkpoint_version(
           std::prev(versions.upper_bound(run.scheduler.now() - 10s))->second);
       return true;
     });

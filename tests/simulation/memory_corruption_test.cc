@@ -507,10 +507,10 @@ TEST(MemoryCorruptionTest, AwaitedScanIsNotPacedOutsideTheView) {
     bool has_scanned = false;
     run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
       if (message.has_desired_state()) {
-        message.mutable_desired_state()->set_is_in_view(false);
-        message.mutable_desired_state()->set_awaited_scrub_version(version + 1);
+        message.mutable_desired_state()->mutable_sync()->set_is_in_view(false);
+        message.mutable_desired_state()->mutable_scrub()->set_awaited_scrub_version(version + 1);
       }
-      has_scanned |= message.server_status().scrubbed_state_version() >= version;
+      has_scanned |= message.server_status().scrub().scrubbed_state_version() >= version;
       return true;
     });
     EXPECT_TRUE(run.scheduler.RunUntil([&] { return has_scanned; }, 400ms)) << start_time / 1ms;
@@ -640,14 +640,15 @@ TEST_P(WithdrawnSnapshotTest, IsRestoredAfterARestartOnlyIfItIsIntact) {
   // The first snapshot counts as scrubbed at the end of a scan, most of a second before the next.
   bool has_scanned = false;
   run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
-    has_scanned |= message.server_status().scrubbed_checkpoint_version() != 0;
+    has_scanned |= message.server_status().scrub().scrubbed_checkpoint_version() != 0;
     return true;
   });
   CreateSnapshot(run);
   ASSERT_TRUE(run.scheduler.RunUntil([&] { return has_scanned; }, 5s));
   // Otherwise the replay writes the snapshot again.
   run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
-    if (message.has_desired_state()) message.mutable_desired_state()->clear_recent_snapshots();
+    if (message.has_desired_state())
+      message.mutable_desired_state()->mutable_storage()->clear_recent_snapshots();
     return true;
   });
   run.TrainBatches(1);
@@ -762,8 +763,8 @@ TEST_P(CopiedSnapshotTest, BecomesTheFallbackOnlyAfterItIsRewritten) {
   CreateCorruptSnapshot(run);
   run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
     if (!message.has_desired_state()) return true;
-    message.mutable_desired_state()->clear_checkpoint_target();
-    message.mutable_desired_state()->clear_recent_snapshots();
+    message.mutable_desired_state()->mutable_storage()->clear_checkpoint_target();
+    message.mutable_desired_state()->mutable_storage()->clear_recent_snapshots();
     return true;
   });
   run.WaitForLine("replaced a lost copy of a snapshot");
@@ -839,7 +840,7 @@ TEST(MemoryCorruptionTest, ScanCountsForNoFileOfAnEarlierProcess) {
   bool has_slow_scans = true;
   run.cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
     if (message.has_server_status() && (has_slow_scans || sender == NodeId(1))) {
-      message.mutable_server_status()->clear_scrubbed_checkpoint_version();
+      message.mutable_server_status()->mutable_scrub()->clear_scrubbed_checkpoint_version();
     }
     return true;
   });

@@ -26,7 +26,7 @@ class CheckpointObserver final : public Observer {
              checkpoint.state().version() >= state_.version();
     };
     if (runtime::IsInitialState(state_) ||
-        std::ranges::any_of(message.server_status().checkpoints(), is_newest)) {
+        std::ranges::any_of(message.server_status().storage().checkpoints(), is_newest)) {
       servers_.Insert(sender);
     }
   }

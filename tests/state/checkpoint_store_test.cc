@@ -95,9 +95,9 @@ class CheckpointStoreTest : public testing::Test {
 
   std::vector<uint64_t> ListOfferedVersions() const {
     wire::ServerStatus status;
-    store_->ListCheckpoints(*status.mutable_checkpoints());
+    store_->ListCheckpoints(*status.mutable_storage()->mutable_checkpoints());
     std::vector<uint64_t> versions;
-    for (const wire::HeldCheckpoint& held : status.checkpoints()) {
+    for (const wire::HeldCheckpoint& held : status.storage().checkpoints()) {
       versions.push_back(held.state().version());
     }
     return versions;

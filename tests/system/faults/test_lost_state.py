@@ -33,7 +33,7 @@ def test_all_killed_during_a_checkpoint_and_twice_during_the_recovery(start_scen
     kill_all_during_checkpoint(cluster)
 
     def starts_restore_of_group_1(message):
-        return message.body.is_restoring and message.receiver in cluster.list_group(1)
+        return message.body.sync.is_restoring and message.receiver in cluster.list_group(1)
 
     with proxy.drop_messages("desired_state", starts_restore_of_group_1):
         cluster.start_nodes(*cluster.nodes)
