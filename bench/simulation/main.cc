@@ -173,13 +173,14 @@ void AddTuningOptions(CLI::App& app, runtime::Tuning& tuning) {
   const auto add_setting = [&](const std::string& name, auto& value) {
     app.add_option(name, value)->check(CLI::PositiveNumber)->group("Tuning");
   };
-  add_setting("--max-scoring-pass-size", tuning.max_scoring_pass_size);
-  add_setting("--training-pass-size", tuning.training_pass_size);
-  add_setting("--max-training-pass-size", tuning.max_training_pass_size);
-  add_setting("--pass-interval-share", tuning.pass_interval_share);
-  add_setting("--max-router-count", tuning.max_router_count);
+  add_setting("--max-scoring-pass-size", tuning.scoring.max_scoring_pass_size);
+  add_setting("--training-pass-size", tuning.steps.training_pass_size);
+  add_setting("--max-training-pass-size", tuning.steps.max_training_pass_size);
+  add_setting("--pass-interval-share", tuning.scoring.pass_interval_share);
+  add_setting("--max-router-count", tuning.steps.max_router_count);
   app.add_flag_callback(
-         "--shared-trainers", [&tuning] { tuning.trainer_mode = runtime::TrainerMode::kShared; },
+         "--shared-trainers",
+         [&tuning] { tuning.steps.trainer_mode = runtime::TrainerMode::kShared; },
          "Every server scores and trains")
       ->group("Tuning");
 }

@@ -60,8 +60,8 @@ CostModel ScaleCosts(CostModel costs, uint32_t row_scale) {
 }
 
 runtime::Tuning ScaleTuning(runtime::Tuning tuning, uint32_t row_scale) {
-  for (uint32_t* size : {&tuning.max_scoring_pass_size, &tuning.training_pass_size,
-                         &tuning.max_training_pass_size}) {
+  for (uint32_t* size : {&tuning.scoring.max_scoring_pass_size, &tuning.steps.training_pass_size,
+                         &tuning.steps.max_training_pass_size}) {
     *size = ScaleRowCount(*size, row_scale);
   }
   return tuning;

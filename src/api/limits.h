@@ -31,7 +31,8 @@ struct HttpLimits {
   size_t max_pipelined_rows = 100'000;
   // The same for requests that carry no rows or no valid token, which no admission control bounds.
   size_t max_pipelined_queries = 16;
-  Duration score_latency_target = runtime::Tuning().score_latency_target;  // See ParseLimiter.
+  Duration score_latency_target =
+      runtime::Tuning().scoring.score_latency_target;  // See ParseLimiter.
   // Without a request in progress.
   Duration idle_timeout = 120s;
   // From the first to the last byte of a request.

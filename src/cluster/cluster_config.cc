@@ -232,8 +232,8 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
 }
 
 runtime::Tuning BuildTuning(const ClusterConfig& config) {
-  return {.score_latency_target = config.score_latency_target_ms * 1ms,
-          .trainer_mode = ParseTrainerMode(config.trainer_mode).value()};
+  return {.scoring = {.score_latency_target = config.score_latency_target_ms * 1ms},
+          .steps = {.trainer_mode = ParseTrainerMode(config.trainer_mode).value()}};
 }
 
 runtime::Topology BuildTopology(const ClusterConfig& config) {

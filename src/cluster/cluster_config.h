@@ -24,7 +24,7 @@ inline constexpr const char* kDefaultModelName = "fraud";
 inline constexpr uint32_t kDefaultCheckpointIntervalMs = 10'000;
 inline constexpr uint32_t kDefaultSnapshotIntervalMs = 3'600'000;
 inline constexpr uint32_t kDefaultScoreLatencyTargetMs =
-    runtime::Tuning().score_latency_target / 1ms;
+    runtime::Tuning().scoring.score_latency_target / 1ms;
 inline constexpr uint32_t kMaxScoreLatencyTargetMs = 1000;
 inline constexpr const char* kDefaultTrainerMode = "automatic";
 

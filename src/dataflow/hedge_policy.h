@@ -38,8 +38,9 @@ class HedgePolicy {
 
   // A request with more rows than usual gets more time.
   Duration GetDelay(const runtime::Tuning& tuning, bool is_live, uint32_t row_count) const {
-    const double factor = (is_live ? tuning.live_hedge_factor : tuning.background_hedge_factor) *
-                          std::max(1.0, row_count / mean_row_count_.value_or(row_count));
+    const double factor =
+        (is_live ? tuning.passes.live_hedge_factor : tuning.passes.background_hedge_factor) *
+        std::max(1.0, row_count / mean_row_count_.value_or(row_count));
     // Other requests also wait for those of a higher priority.
     const Duration wait = live_policy_ == nullptr
                               ? tuning.ping_delay

@@ -27,10 +27,10 @@ bool IsLargeCluster(const runtime::Topology& topology) {
 
 RoleAssignment::RoleAssignment(const runtime::Topology& topology, const runtime::Tuning& tuning)
     : topology_(topology),
-      has_dedicated_trainers_(tuning.trainer_mode == runtime::TrainerMode::kAutomatic
+      has_dedicated_trainers_(tuning.steps.trainer_mode == runtime::TrainerMode::kAutomatic
                                   ? IsLargeCluster(topology)
-                                  : tuning.trainer_mode != runtime::TrainerMode::kShared),
-      may_train_on_scorers_(tuning.trainer_mode == runtime::TrainerMode::kOverflow),
+                                  : tuning.steps.trainer_mode != runtime::TrainerMode::kShared),
+      may_train_on_scorers_(tuning.steps.trainer_mode == runtime::TrainerMode::kOverflow),
       positions_(topology.server_count()) {
   for (PartitionId partition; partition.value() < topology.partition_count;
        partition = partition.GetNext()) {
@@ -51,7 +51,8 @@ RoleAssignment::RoleAssignment(const runtime::Topology& topology, const runtime:
     sort_keys[router.value()] = std::fmod(++index * std::numbers::phi, 1);
   }
   std::ranges::sort(training_routers_, {}, [&](NodeId node) { return sort_keys[node.value()]; });
-  training_routers_.resize(std::min<size_t>(training_routers_.size(), tuning.max_router_count));
+  training_routers_.resize(
+      std::min<size_t>(training_routers_.size(), tuning.steps.max_router_count));
 }
 
 uint32_t RoleAssignment::CountTrainers(PartitionId partition) const {

@@ -16,7 +16,7 @@ Router::Router(FailureDetector& detector, const plan::StageGraph& graph,
       graph_(graph),
       selector_(detector),
       bulk_selector_(detector),
-      hedge_budget_(detector.tuning().max_hedge_share,
+      hedge_budget_(detector.tuning().passes.max_hedge_share,
                     kHedgeCreditPerPartition * detector.topology().partition_count),
       hedge_policies_(graph.stage_count()),
       next_pass_id_(detector.DrawRandomBits() >> 1) {

@@ -155,7 +155,7 @@ std::vector<storage::LogBlock> RetainedLogRepairer::TakeMissingBlocks(
   auto& steps = source_->steps;
   auto& copied_segments = source_->copied_segments;
   // Segments expire as in an archive's reader; see StepAssembler::DropExpiredSegments.
-  const uint64_t lifetime = environment_.tuning().segment_lifetime_versions;
+  const uint64_t lifetime = environment_.tuning().steps.segment_lifetime_versions;
   std::set<runtime::SegmentKey> needed_keys;
   for (wire::Segment segment; const std::string& bytes : reply.segments()) {
     if (!segment.ParseFromString(bytes)) continue;

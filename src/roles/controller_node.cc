@@ -25,9 +25,9 @@ ControllerNode::ControllerNode(
       reports_(environment_),
       connectivity_(environment_, peers_, reports_),
       repairer_(environment_, log_, peers_),
-      retained_log_repairer_(
-          environment_, log_, peers_,
-          training::kMaxSegmentLifetimeScale * environment_.tuning().segment_lifetime_versions),
+      retained_log_repairer_(environment_, log_, peers_,
+                             training::kMaxSegmentLifetimeScale *
+                                 environment_.tuning().steps.segment_lifetime_versions),
       row_reader_(environment_, log_, settings.input_count()),
       election_(environment_, consensus, log_, lineage_, peers_, connectivity_,
                 clock_.incarnation()),

@@ -270,7 +270,7 @@ Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>&
       .model_fingerprint = context.network.GetFingerprint(),
       .collect_extra_metrics = [&loop = context.loop] { return CollectTransportMetrics(loop); },
       .post_to_service = std::bind_front(&transport::EventLoop::Post, &context.loop)};
-  http_options.limits.score_latency_target = context.loop.tuning().score_latency_target;
+  http_options.limits.score_latency_target = context.loop.tuning().scoring.score_latency_target;
   ASSIGN_OR_RETURN(http_options.model_text,
                    cluster::ReadModelText(context.config_directory / context.config.model_path));
   if (context.config.is_secure()) {

@@ -74,22 +74,23 @@ double AdmissionController::GetAllowedLatency(double share, Duration timeout) co
   double busy_latency = kMinLatencyToBaseRatio * base_latency_;
   if (uses_probes_) {
     // Near the target, a shorter queue costs less throughput than late answers would.
-    const double target = ToSeconds(tuning_.score_latency_target);
+    const double target = ToSeconds(tuning_.scoring.score_latency_target);
     const double base = std::min(base_latency_, max_base_latency_);
     busy_latency =
         std::min(kMinLatencyToBaseRatio * base,
-                 std::max(kMinLatencyToBaseRatio * tuning_.overload_latency_share * target,
+                 std::max(kMinLatencyToBaseRatio * tuning_.scoring.overload_latency_share * target,
                           2 * base - target / 2));
   }
-  return std::max(share * ToSeconds(std::min(timeout, tuning_.score_latency_target)), busy_latency);
+  return std::max(share * ToSeconds(std::min(timeout, tuning_.scoring.score_latency_target)),
+                  busy_latency);
 }
 
 double AdmissionController::GetLimit(Duration timeout) const {
   if (!is_overloaded_) return request_count_ < kBurstRequestCount ? INFINITY : kMaxQueueSize;
   // With spare capacity, the drain rate shows only the offered load.
   const double spare_rate = std::max(0.0, unused_capacity_) / ToSeconds(kThroughputWindow);
-  double limit =
-      (drain_rate_ + spare_rate) * GetAllowedLatency(tuning_.overload_latency_share, timeout);
+  double limit = (drain_rate_ + spare_rate) *
+                 GetAllowedLatency(tuning_.scoring.overload_latency_share, timeout);
   if (uses_probes_) {
     limit =
         std::max(limit, kMinUtilization * capacity_ * std::min(base_latency_, max_base_latency_));
@@ -101,8 +102,8 @@ double AdmissionController::GetLimit(Duration timeout) const {
 // A limit that follows the latency would shrink without end if no queue causes that latency. This
 // bound stops it, and the answers below it correct the base latency.
 double AdmissionController::GetMinQueueSize() const {
-  return std::max(kMinQueueSize,
-                  capacity_ * kMinQueueLatencyShare * ToSeconds(tuning_.score_latency_target));
+  return std::max(kMinQueueSize, capacity_ * kMinQueueLatencyShare *
+                                     ToSeconds(tuning_.scoring.score_latency_target));
 }
 
 bool AdmissionController::IsOverLimit(const Ticket& ticket) const {
@@ -162,7 +163,7 @@ std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint 
   ticket.virtual_finish_time = connection.virtual_finish_time;
   const auto other_count = static_cast<double>(connections_.size() - 1);
   ticket.is_dominant = size_ > GetTimelySize(/*is_dominant=*/true) &&
-                       (connection.size - tuning_.max_scoring_pass_size) * other_count >
+                       (connection.size - tuning_.scoring.max_scoring_pass_size) * other_count >
                            2 * (size_ - connection.size);
   ticket.measures_base_latency = !uses_probes_ || IsProbing(now);
   return ticket;
@@ -207,14 +208,15 @@ void AdmissionController::ObserveClusterTime(TimePoint now, Duration cluster_tim
   const int64_t number = cluster_time / kProbeInterval;
   if (std::exchange(probe_number_, number) == number) return;
   probe_end_time_ = now + kProbeDuration;
-  max_base_latency_ = std::max(
-      base_latency_, tuning_.overload_latency_share * ToSeconds(tuning_.score_latency_target));
+  max_base_latency_ = std::max(base_latency_, tuning_.scoring.overload_latency_share *
+                                                  ToSeconds(tuning_.scoring.score_latency_target));
 }
 
 // While nothing is answered, the cluster is stalled or idle, and the interval goes on.
 TimePoint AdmissionController::GetNextUpdateTime() const {
   if (interval_.sample_count == 0) return kDistantFuture;
-  return interval_.start_time + std::min(tuning_.score_latency_target, kThroughputWindow) / 5;
+  return interval_.start_time +
+         std::min(tuning_.scoring.score_latency_target, kThroughputWindow) / 5;
 }
 
 bool AdmissionController::UpdateEstimates(TimePoint now) {
@@ -249,8 +251,8 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
   if (starts_overload) {
     saturation_memory_ = std::max(saturation_memory_, kThroughputWindow);
     // A higher value may be left from a stall. If it is right, the limit shrinks and confirms it.
-    base_latency_ = std::min(
-        base_latency_, tuning_.overload_latency_share * ToSeconds(tuning_.score_latency_target));
+    base_latency_ = std::min(base_latency_, tuning_.scoring.overload_latency_share *
+                                                ToSeconds(tuning_.scoring.score_latency_target));
   }
   is_overloaded_ =
       (is_overloaded_ || starts_overload) && unused_capacity_ < kMinSpareShare * recent_capacity;
@@ -259,7 +261,7 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
 }
 
 bool AdmissionController::UpdateGrowth(Duration duration) {
-  const bool is_stall = duration > tuning_.score_latency_target;
+  const bool is_stall = duration > tuning_.scoring.score_latency_target;
   if (is_stall || size_ <= growth_.mean_size) {
     growth_ = {.start_size = size_,
                .preceding_throughput = std::max(usual_throughput_, throughput_)};
@@ -281,7 +283,7 @@ bool AdmissionController::UpdateGrowth(Duration duration) {
 
 void AdmissionController::UpdateLatencies(Duration duration) {
   latency_ = std::max(interval_.latency_sum / interval_.sample_count, ToSeconds(1us));
-  const double weight = GetSampleWeight(duration, tuning_.score_latency_target);
+  const double weight = GetSampleWeight(duration, tuning_.scoring.score_latency_target);
   recent_drained_size_ = (1 - weight) * recent_drained_size_ + interval_.drained_size_sum;
   recent_latency_sum_ = (1 - weight) * recent_latency_sum_ + latency_ * interval_.sample_count;
   drain_rate_ = recent_drained_size_ / recent_latency_sum_;

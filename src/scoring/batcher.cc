@@ -39,9 +39,9 @@ Batcher::Batcher(runtime::Environment& environment, replication::VersionReader& 
       versions_(versions),
       interval_factor_(std::min(1.0, router.graph().request_count() / kFullIntervalRequestCount)),
       live_{{{environment, router, wire::LIVE_SCORING}, versions, partitions},
-            static_cast<double>(tuning_.max_scoring_pass_size)},
+            static_cast<double>(tuning_.scoring.max_scoring_pass_size)},
       bulk_{{{environment, router, wire::BULK_SCORING}, versions, partitions},
-            static_cast<double>(tuning_.max_live_request_size)} {}
+            static_cast<double>(tuning_.scoring.max_live_request_size)} {}
 
 void Batcher::Score(runtime::ScoreRequest request,
                     runtime::ReplyHandler<runtime::ScoreReply> on_reply) {
@@ -78,11 +78,12 @@ bool Batcher::IsCostly(const runtime::ScoreRequest& request) const {
   const dataflow::WorkEstimator& estimator = live_.context.estimator;
   const bool is_large =
       request.row_count > 1 && estimator.EstimateSize(request.row_count, request.rows.size()) >
-                                   tuning_.max_live_request_size;
+                                   tuning_.scoring.max_live_request_size;
   const size_t row_bytes = GetMeanRowBytes(request);
   const bool has_wide_rows =
       static_cast<float>(row_bytes) >= kWideRowLengthRatio * usual_row_bytes_.value() &&
-      estimator.EstimateSize(1, kWideRowWorkFactor * row_bytes) > tuning_.max_live_request_size;
+      estimator.EstimateSize(1, kWideRowWorkFactor * row_bytes) >
+          tuning_.scoring.max_live_request_size;
   return is_large || has_wide_rows ||
          request.max_input_magnitude >= kCostlyMagnitudeRatio * usual_input_magnitude_.value();
 }
@@ -131,7 +132,7 @@ TimePoint Batcher::AdvanceDeferredRequests(TimePoint now) {
       status = absl::CancelledError();
     } else if (min_version <= current.version) {
       double& released_size = released_sizes[request.content.connection_id];
-      const bool is_in_burst = released_size >= tuning_.max_scoring_pass_size;
+      const bool is_in_burst = released_size >= tuning_.scoring.max_scoring_pass_size;
       released_size += live_.context.estimator.EstimateUnroundedSize(request.content.row_count,
                                                                      request.content.rows.size());
       AdmitRequest(std::exchange(request, {}), now, is_in_burst);
@@ -147,7 +148,7 @@ TimePoint Batcher::AdvanceDeferredRequests(TimePoint now) {
   if (has_read || deferred_.empty()) poll_read_id_.reset();
   if (deferred_.empty()) return kDistantFuture;
   if (now >= next_poll_time_) {
-    next_poll_time_ = now + tuning_.min_pass_interval;
+    next_poll_time_ = now + tuning_.scoring.min_pass_interval;
     if (!poll_read_id_) poll_read_id_ = versions_.StartRead();
   }
   return next_poll_time_;
@@ -188,9 +189,9 @@ void Batcher::RemoveFinishedBatches(ClassQueue& queue, TimePoint now) {
     if (!batch.is_finished()) return false;
     const TimePoint start_time = batch.first_ticket().admission_time;
     if (&queue == &live_ && start_time > backoff_time_ &&
-        now - start_time > kBulkBackoffLatencyShare * tuning_.score_latency_target) {
+        now - start_time > kBulkBackoffLatencyShare * tuning_.scoring.score_latency_target) {
       backoff_time_ = now;
-      bulk_window_ = std::max<double>(bulk_window_ / 2, tuning_.max_live_request_size);
+      bulk_window_ = std::max<double>(bulk_window_ / 2, tuning_.scoring.max_live_request_size);
     }
     return true;
   });
@@ -201,10 +202,10 @@ void Batcher::RemoveFinishedBatches(ClassQueue& queue, TimePoint now) {
 TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
   if (queue.waiting.empty()) return kDistantFuture;
   if (queue.waiting_size >= queue.GetFullBatchSize()) return kDistantPast;
-  const Duration target = tuning_.score_latency_target;
+  const Duration target = tuning_.scoring.score_latency_target;
   const Duration interval = std::min(
       std::chrono::round<Duration>(queue.context.median_pass_duration.value().value_or(0ms) *
-                                   tuning_.pass_interval_share),
+                                   tuning_.scoring.pass_interval_share),
       std::max(target / 5, queue.context.admission.GetBaseLatency() - target));
   // An overload needs throughput, and larger passes take less CPU time for each row.
   const double factor = queue.context.admission.is_overloaded() ? 1 : interval_factor_;
@@ -216,10 +217,10 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
     // Until the first pass has shown how long one takes, the interval doubles.
     return queue.cut_time +
            std::clamp(queue.cut_time - queue.batches.front().first_ticket().admission_time,
-                      tuning_.min_pass_interval, tuning_.pause_timeout);
+                      tuning_.scoring.min_pass_interval, tuning_.pause_timeout);
   }
   // Passes that pile up would only make each other slower.
-  return get_cut_time(std::max(interval, tuning_.min_pass_interval) *
+  return get_cut_time(std::max(interval, tuning_.scoring.min_pass_interval) *
                       std::max<int64_t>(1, std::ssize(queue.batches) - kUsualBatchCount));
 }
 
@@ -258,10 +259,10 @@ void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
 
 // At the start of an overload, the excess thus waits where it can still be refused.
 uint64_t Batcher::GetWindow(const ClassQueue& queue, bool is_dominant) const {
-  return static_cast<uint64_t>(
-      std::min<double>(std::max<double>(queue.context.admission.GetTimelySize(is_dominant),
-                                        (kUsualBatchCount + 1.0) * tuning_.max_scoring_pass_size),
-                       tuning_.max_running_scoring_size));
+  return static_cast<uint64_t>(std::min<double>(
+      std::max<double>(queue.context.admission.GetTimelySize(is_dominant),
+                       (kUsualBatchCount + 1.0) * tuning_.scoring.max_scoring_pass_size),
+      tuning_.scoring.max_running_scoring_size));
 }
 
 void Batcher::StartLivePasses() {
@@ -269,7 +270,7 @@ void Batcher::StartLivePasses() {
     const uint64_t window = GetWindow(live_, batch.first_ticket().is_dominant);
     do {
       if (live_.context.running_size >= window) return;
-    } while (batch.StartPass(tuning_.max_scoring_pass_size));
+    } while (batch.StartPass(tuning_.scoring.max_scoring_pass_size));
   }
 }
 
@@ -278,7 +279,7 @@ bool Batcher::StartBulkPass(TimePoint now) {
   const bool has_live_traffic = now < live_.cut_time + runtime::kMaxVersionAge;
   const uint64_t window = has_live_traffic ? static_cast<uint64_t>(bulk_window_) : GetWindow(bulk_);
   if (running_size >= window) return false;
-  const uint64_t max_size = std::min<uint64_t>(window, tuning_.max_scoring_pass_size);
+  const uint64_t max_size = std::min<uint64_t>(window, tuning_.scoring.max_scoring_pass_size);
   if (std::ranges::none_of(bulk_.batches,
                            [=](MicroBatch& batch) { return batch.StartPass(max_size); })) {
     return false;

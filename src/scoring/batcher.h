@@ -69,7 +69,7 @@ class Batcher {
   const double interval_factor_;  // Scales the time between cuts. At most 1.
   ClassQueue live_;
   ClassQueue bulk_;
-  double bulk_window_ = tuning_.max_live_request_size;  // While there is live traffic.
+  double bulk_window_ = tuning_.scoring.max_live_request_size;  // While there is live traffic.
   TimePoint backoff_time_ = kDistantPast;
   UsualValue usual_input_magnitude_;
   UsualValue usual_row_bytes_;

@@ -25,7 +25,7 @@ void ScoreForwarder::Score(runtime::ScoreRequest request,
 }
 
 void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {
-  if (batcher_.GetPassDuration() < tuning_.GetMinForwardingPassDuration()) return;
+  if (batcher_.GetPassDuration() < tuning_.scoring.GetMinForwardingPassDuration()) return;
   const runtime::Topology& topology = environment_.topology();
   next_query_time_ = now + tuning_.GetStatusInterval(topology);
   for (uint32_t index = 0; index < topology.gateway_count; ++index) {
@@ -37,9 +37,10 @@ void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {
 void ScoreForwarder::ChooseTargets() {
   targets_.clear();
   const std::optional<Duration> own_duration = batcher_.GetPassDuration();
-  if (own_duration < tuning_.GetMinForwardingPassDuration()) return;
+  if (own_duration < tuning_.scoring.GetMinForwardingPassDuration()) return;
   for (const auto& [peer, duration] : peer_pass_durations_) {
-    if (duration * tuning_.forwarding_slowdown_factor < own_duration) targets_.push_back(peer);
+    if (duration * tuning_.scoring.forwarding_slowdown_factor < own_duration)
+      targets_.push_back(peer);
   }
   const size_t target_count = environment_.topology().gateway_count / 2;
   std::ranges::sort(targets_, {}, [this](NodeId peer) { return peer_pass_durations_.at(peer); });
@@ -147,7 +148,7 @@ TimePoint ScoreForwarder::Advance() {
   if (targets_.empty()) {
     for (PendingScore& request : std::exchange(waiting_, {})) ScoreLocally(std::move(request));
   } else if (!waiting_.empty() && now >= next_send_time_) {
-    next_send_time_ = now + tuning_.min_pass_interval;
+    next_send_time_ = now + tuning_.scoring.min_pass_interval;
     SendCall(targets_[*next_call_id_ % targets_.size()], std::exchange(waiting_, {}));
   }
   return std::min(get_expiry_time(), waiting_.empty() ? kDistantFuture : next_send_time_);

@@ -50,8 +50,9 @@ void ScoringJob::StartPass(uint64_t max_size) {
       .rows = rows_.CopyRows(rows.begin, rows.count),
       .parameters = runtime::GetGlobalParameters(*record_),
       .work_budget = context_.pass_class == wire::LIVE_SCORING
-                         ? tuning.standard_row_work * (2 * size + tuning.max_live_request_size / 2)
-                         : dataflow::GetWorkBudget(tuning, tuning.max_scoring_pass_size)};
+                         ? tuning.passes.standard_row_work *
+                               (2 * size + tuning.scoring.max_live_request_size / 2)
+                         : dataflow::GetWorkBudget(tuning, tuning.scoring.max_scoring_pass_size)};
   running_.push_back(
       {rows, std::min(size, max_size),
        std::make_unique<dataflow::RoutedPass>(
@@ -73,7 +74,7 @@ void ScoringJob::FinishPass(const RunningPass& running) {
   }
   NEUROCUT_CHECK(rows.count > 1);
   const uint32_t part_count =
-      std::min(rows.count, context_.environment.tuning().pass_budget_factor);
+      std::min(rows.count, context_.environment.tuning().passes.pass_budget_factor);
   for (uint32_t index = 0; index < part_count; ++index) {
     const uint32_t begin = rows.count * index / part_count;
     waiting_.push_back({rows.begin + begin, rows.count * (index + 1) / part_count - begin});

@@ -24,7 +24,7 @@ CheckpointReader::CheckpointReader(runtime::Environment& environment, PartitionI
 
 void CheckpointReader::SendRequest() {
   environment_.Send(source_, request_);
-  deadline_ = environment_.GetTime() + environment_.tuning().max_pause_duration;
+  deadline_ = environment_.GetTime() + environment_.tuning().storage.transfer_reply_timeout;
 }
 
 void CheckpointReader::HandleReply(wire::SnapshotReply& reply) {

@@ -183,7 +183,7 @@ void CheckpointWriter::PollCheckpointReplicas() {
        entry != stream_->awaited_checkpoint_replicas.end();) {
     auto& [checkpoint_replica, poll_count] = *entry++;
     if (++poll_count > kMaxUnansweredPollCount ||
-        now - stream_->send_time > environment_.tuning().disk_timeout) {
+        now - stream_->send_time > environment_.tuning().storage.disk_timeout) {
       DropCheckpointReplica(checkpoint_replica);
     } else {
       environment_.Send(checkpoint_replica, message);

@@ -70,8 +70,8 @@ void ExportRelay::Export(wire::ExportRequest request,
   call.on_reply = std::move(on_reply);
   // The reader of a log has other controllers to try.
   const runtime::Tuning& tuning = environment_.tuning();
-  call.deadline =
-      environment_.GetTime() + (reads_log ? tuning.max_pause_duration : tuning.request_timeout);
+  call.deadline = environment_.GetTime() +
+                  (reads_log ? tuning.storage.transfer_reply_timeout : tuning.request_timeout);
 }
 
 ExportRelay::Session& ExportRelay::ExtendSession(uint64_t export_id) {

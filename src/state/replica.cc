@@ -31,7 +31,7 @@ void AddRangeChanges(const wire::RangeChanges& changes, wire::RangeChanges& sum)
 // `init` leaves 30% of slack. Beyond it, every replica could run out of memory at the same time.
 uint64_t Replica::GetSpareMemoryBytes() const {
   return std::max(partition_->store().GetMemoryBytes() / 4,
-                  environment_.tuning().min_spare_memory_bytes);
+                  environment_.tuning().storage.min_spare_memory_bytes);
 }
 
 uint64_t Replica::GetHistoryBytes(std::optional<Version> held_version) const {
@@ -158,7 +158,7 @@ Status Replica::PromotePreparedState() {
 }
 
 void Replica::TrimHistory() {
-  trim_horizon_ = environment_.GetTime() - environment_.tuning().max_pause_duration;
+  trim_horizon_ = environment_.GetTime() - environment_.tuning().storage.state_retention_duration;
   while (history_.size() > 1 && history_[1].creation_time < trim_horizon_ &&
          history_.front().state.use_count() == 1) {
     history_.pop_front();

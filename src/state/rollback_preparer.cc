@@ -34,9 +34,9 @@ void RollbackPreparer::HandleSnapshotReply(wire::SnapshotReply& reply) {
 
 void RollbackPreparer::FillStatus(wire::ServerStatus& status) const {
   if (!rollback_) return;
-  const bool is_stalled =
-      rollback_->phase == Phase::kReadingInitialValues &&
-      environment_.GetTime() > rollback_->read_start_time + environment_.tuning().progress_timeout;
+  const bool is_stalled = rollback_->phase == Phase::kReadingInitialValues &&
+                          environment_.GetTime() > rollback_->read_start_time +
+                                                       environment_.tuning().steps.progress_timeout;
   if (!is_stalled && rollback_->phase < Phase::kPrepared) return;
   const Status error =
       is_stalled ? absl::DeadlineExceededError("a read of the initial network has not returned")

@@ -51,7 +51,7 @@ void SnapshotCopier::WriteNextChunk() {
   write.set_chunk(std::move(*chunk->mutable_chunk()));
   write.set_is_last(chunk->is_last());
   has_written_last_chunk_ = chunk->is_last();
-  ack_deadline_ = environment_.GetTime() + environment_.tuning().disk_timeout;
+  ack_deadline_ = environment_.GetTime() + environment_.tuning().storage.disk_timeout;
   store_.HandleWrite(environment_.self(), write);
 }
 

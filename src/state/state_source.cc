@@ -13,10 +13,10 @@ constexpr int kMaxLaterStepCount = 255;
 
 }  // namespace
 
-// States within max_pause_duration are kept for every server, with or without a lease.
+// States within state_retention_duration are kept for every server, with or without a lease.
 bool StateSource::ExceedsMemoryLimit(const ReplicaState& state) {
   const engine::Partition& partition = replica_.partition();
-  return replica_.GetLag(state) > environment_.tuning().max_pause_duration &&
+  return replica_.GetLag(state) > environment_.tuning().storage.state_retention_duration &&
          partition.GetMemoryBytes() - partition.store().GetMemoryBytes() >
              replica_.GetSpareMemoryBytes();
 }
@@ -24,11 +24,11 @@ bool StateSource::ExceedsMemoryLimit(const ReplicaState& state) {
 void StateSource::HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& request) {
   replica_.CommitThrough(CommittedStateId(request.after()));
   if (StateHandle state = replica_.FindCommitted(request.after())) {
-    const Duration max_pause = environment_.tuning().max_pause_duration;
+    const Duration retention = environment_.tuning().storage.state_retention_duration;
     const Duration lag = replica_.GetLag(*state);
     const Duration min_lag = std::min(lag, leases_[reader].min_lag);
-    if (lag - min_lag <= max_pause && !ExceedsMemoryLimit(*state)) {
-      leases_[reader] = {std::move(state), environment_.GetTime() + max_pause, true, min_lag};
+    if (lag - min_lag <= retention && !ExceedsMemoryLimit(*state)) {
+      leases_[reader] = {std::move(state), environment_.GetTime() + retention, true, min_lag};
       return;
     }
     leases_.erase(reader);
@@ -64,9 +64,9 @@ void StateSource::HandleSnapshotRequest(NodeId reader, const wire::SnapshotReque
     reply.set_is_last(chunk.is_last);
     const Duration digest_time =
         static_cast<int64_t>(partition.connection_count()) * kDigestTimePerConnection;
-    leases_[reader] = {
-        std::move(state),
-        environment_.GetTime() + environment_.tuning().max_pause_duration + digest_time};
+    leases_[reader] = {std::move(state),
+                       environment_.GetTime() +
+                           environment_.tuning().storage.state_retention_duration + digest_time};
   }
   environment_.Send(reader, message);
 }

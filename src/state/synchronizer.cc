@@ -216,7 +216,7 @@ void Synchronizer::StartTransfer(NodeId source, bool reads_checkpoint) {
 
 void Synchronizer::SendTransferRequest() {
   environment_.Send(transfer_->source, transfer_->request);
-  retry_time_ = environment_.GetTime() + environment_.tuning().max_pause_duration;
+  retry_time_ = environment_.GetTime() + environment_.tuning().storage.transfer_reply_timeout;
 }
 
 void Synchronizer::FailTransfer() {

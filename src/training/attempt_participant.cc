@@ -81,7 +81,7 @@ std::shared_ptr<dataflow::AttemptGradients> AttemptParticipant::JoinAttempt(
 }
 
 uint64_t AttemptParticipant::GetMemoryBudget() const {
-  return environment_.tuning().base_step_memory_bytes +
+  return environment_.tuning().steps.base_step_memory_bytes +
          replica_.partition().store().GetMemoryBytes() / 4;
 }
 

@@ -91,7 +91,7 @@ Status BatchForwarder::CheckCapacity(const std::string& producer_id) const {
 void BatchForwarder::LimitProducer(const std::string& producer_id) {
   if (const TimePoint now = environment_.GetTime(); now >= limit_end_time_) {
     request_limits_.clear();
-    limit_end_time_ = now + environment_.tuning().target_step_duration;
+    limit_end_time_ = now + environment_.tuning().steps.target_step_duration;
   }
   request_limits_[producer_id] = usages_.at(producer_id).request_count - 1;
 }
@@ -164,7 +164,8 @@ TimePoint BatchForwarder::WriteSegments() {
   for (const Request* request : requests)
     lifetime_scale = std::max(lifetime_scale, request->lifetime_scale);
   const uint64_t last_version =
-      GetKnownVersion().value() + lifetime_scale * environment_.tuning().segment_lifetime_versions;
+      GetKnownVersion().value() +
+      lifetime_scale * environment_.tuning().steps.segment_lifetime_versions;
   for (size_t begin = 0, end = 0; begin < requests.size(); begin = end) {
     wire::Segment segment;
     segment.set_last_version(last_version);
@@ -180,7 +181,7 @@ TimePoint BatchForwarder::WriteSegments() {
       *request.submission.mutable_segment() = id;
       request.submission.set_position(index - begin);
       request.submission.set_last_version(last_version);
-      ScheduleSubmission(request, write_time_ + environment_.tuning().max_pause_duration);
+      ScheduleSubmission(request, write_time_ + environment_.tuning().steps.resubmission_delay);
     }
   }
   return kDistantFuture;
@@ -229,7 +230,7 @@ void BatchForwarder::SubmitBatches() {
       NEUROCUT_CHECK(request.phase == Phase::kDurable);
       *message.mutable_submissions()->add_submissions() = request.submission;
       ++request.open_submission_count;
-      request.submit_time = now + environment_.tuning().max_pause_duration;
+      request.submit_time = now + environment_.tuning().steps.resubmission_delay;
     }
     next_scan_time_ = std::min({next_scan_time_, request.submit_time, request.deadline});
   }
@@ -283,7 +284,7 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
       return Answer(found, Status(GetRefusalCode(outcome.kind()), outcome.message()));
     case wire::Outcome::SEGMENT_EXPIRED:
       // A segment that was lost needs no longer lifetime, which would delay trimming the log.
-      if (GetKnownVersion().value() + environment_.tuning().segment_lifetime_versions / 2 >=
+      if (GetKnownVersion().value() + environment_.tuning().steps.segment_lifetime_versions / 2 >=
           request.submission.last_version()) {
         request.lifetime_scale = std::min(4 * request.lifetime_scale, kMaxSegmentLifetimeScale);
       }

@@ -239,7 +239,7 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
   replication::AppliedBatchTableAdmission admission(applied_batch_table_);
   // The margin leaves versions for the empty steps that commit during a large batch.
   const Version min_last_version(applied_batch_table_.version().value() + 1 +
-                                 environment_.tuning().segment_lifetime_versions / 4);
+                                 environment_.tuning().steps.segment_lifetime_versions / 4);
   uint64_t size = 0;
   const size_t max_batch_count =
       suspect_count_ == 0 ? kMaxBatchesPerStep : (suspect_count_ + 1) / 2;

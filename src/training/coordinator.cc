@@ -164,7 +164,7 @@ TimePoint Coordinator::AdvanceAttempt() {
   }
   const TimePoint now = environment_.GetTime();
   const Duration progress_timeout =
-      environment_.tuning().progress_timeout * (recovery_.is_active() ? timeout_scale_ : 1);
+      environment_.tuning().steps.progress_timeout * (recovery_.is_active() ? timeout_scale_ : 1);
   if (attempt_->phase() == Phase::kFailed) {
     HandleFailedAttempt(attempt_->failure());
   } else if (!replicas_.is_every_partition_covered()) {
@@ -278,8 +278,9 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
   NEUROCUT_CHECK(!attempt_ && base.state() == replicas_.state());
   replicas_.AdmitServers();
   // Training beside scoring lengthens the tail, so scorers train only when the trainers need it.
-  const bool uses_scorers = environment_.tuning().trainer_mode == runtime::TrainerMode::kOverflow &&
-                            sizer_.IsLargeStep(SumSizes(batches));
+  const bool uses_scorers =
+      environment_.tuning().steps.trainer_mode == runtime::TrainerMode::kOverflow &&
+      sizer_.IsLargeStep(SumSizes(batches));
   AttemptPlan plan{.id = AllocateAttemptId(),
                    .base = base,
                    .batches = batches,
@@ -415,9 +416,9 @@ TimePoint Coordinator::KeepVersionFresh() {
   const TimePoint fresh_time = std::max(last_commit_time_, attempt_->start_time());
   const TimePoint due_time =
       IsStepLarge() || last_commit_time_ > attempt_->start_time()
-          ? last_commit_time_ + environment_.tuning().target_step_duration
+          ? last_commit_time_ + environment_.tuning().steps.target_step_duration
           : std::max(last_commit_time_ + kMaxDivisibleStepGap,
-                     attempt_->start_time() + environment_.tuning().target_step_duration);
+                     attempt_->start_time() + environment_.tuning().steps.target_step_duration);
   if (environment_.GetTime() < due_time) return due_time;
   const bool is_stalled =
       attempt_->progress_time() <= fresh_time && !replicas_.HasReturnedServers();

@@ -64,7 +64,7 @@ void PassPhase::DispatchPasses() {
   std::map<size_t, wire::Envelope> requests;  // By router index.
   for (; !waiting_.empty(); waiting_.pop_front()) {
     const auto running_count = std::ranges::min_element(running_counts_);
-    if (*running_count >= environment_.tuning().max_passes_per_router) break;
+    if (*running_count >= environment_.tuning().steps.max_passes_per_router) break;
     ++*running_count;
     const size_t router_index = running_count - running_counts_.begin();
     if (!requests.contains(router_index)) requests[router_index] = MakeRequest();
@@ -104,7 +104,7 @@ std::optional<AttemptFailure> PassPhase::HandleReport(NodeId router,
     case wire::PassReport::OVER_BUDGET:
       has_exceeded_budget_ = true;
       // They run first, so that a batch over its own budget is rejected before more work is lost.
-      std::ranges::move(PlanPasses(slices, environment_.tuning().pass_budget_factor),
+      std::ranges::move(PlanPasses(slices, environment_.tuning().passes.pass_budget_factor),
                         std::front_inserter(waiting_));
       break;
     case wire::PassReport::ROWS_MISSING:
@@ -162,16 +162,16 @@ void PassPhase::AddResults(const PassPlan& slices, const wire::PassReport& repor
     labels.set_positive_count(labels.positive_count() + result.positive_count());
     labels.set_log_loss_sum(labels.log_loss_sum() + result.log_loss_sum());
     if (plan_.is_replay || !batch.rejection.empty()) continue;
-    if (progress.visit_count > tuning.max_batch_visit_count) {
+    if (progress.visit_count > tuning.steps.max_batch_visit_count) {
       batch.rejection = fmt::format(
           "the batch is over the work budget: its rows together visit more than {} connections; "
           "send them in smaller batches",
-          tuning.max_batch_visit_count);
-    } else if (progress.work > tuning.max_batch_work) {
+          tuning.steps.max_batch_visit_count);
+    } else if (progress.work > tuning.steps.max_batch_work) {
       batch.rejection = fmt::format(
           "the batch is over the work budget: its rows' active neurons and visits together cost "
           "more than {} visits; send them in smaller batches",
-          tuning.max_batch_work);
+          tuning.steps.max_batch_work);
     }
   }
   model::StepTotals& totals = summary_.totals;

@@ -26,15 +26,15 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
 
 size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count,
                        uint32_t partition_count, bool has_backlog) {
-  const uint64_t min_count = DivideRoundingUp(total_size, tuning.max_training_pass_size);
-  const uint64_t usual_size_count = DivideRoundingUp(total_size, tuning.training_pass_size);
+  const uint64_t min_count = DivideRoundingUp(total_size, tuning.steps.max_training_pass_size);
+  const uint64_t usual_size_count = DivideRoundingUp(total_size, tuning.steps.training_pass_size);
   const uint64_t min_size_count =
-      total_size * kMaxToMinPassSizeRatio / tuning.max_training_pass_size;
+      total_size * kMaxToMinPassSizeRatio / tuning.steps.max_training_pass_size;
   const auto balanced_count = static_cast<uint64_t>(
       std::sqrt(min_size_count * std::max(kMinSizePassCount, router_count / 2)));
   const uint64_t small_count =
       std::min({router_count, kMaxSmallPassRequestCount / partition_count,
-                total_size * kMaxToSmallPassSizeRatio / tuning.max_training_pass_size});
+                total_size * kMaxToSmallPassSizeRatio / tuning.steps.max_training_pass_size});
   return std::max({uint64_t{1}, min_count, has_backlog ? 0 : small_count,
                    std::min({DivideRoundingUp(usual_size_count, router_count) * router_count,
                              min_size_count, balanced_count})});

@@ -34,8 +34,8 @@ PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan&
       prepare.add_backward_counts(backward_counts[server.value()]);
       contributors_.Insert(server);
     }
-    prepare.set_owner_count(
-        std::min<uint32_t>(prepare.backward_counts_size(), environment.tuning().max_owner_count));
+    prepare.set_owner_count(std::min<uint32_t>(prepare.backward_counts_size(),
+                                               environment.tuning().steps.max_owner_count));
     prepare.set_joiner_count(std::ranges::count_if(members, is_joiner));
     environment.Send(members.front(), message);
     unprepared_count_ += members.size();

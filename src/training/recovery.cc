@@ -58,7 +58,7 @@ bool Recovery::MaySupplyState(NodeId server) const {
     // It may be only paused, and still hold the state. Waiting is cheaper than a recovery.
     return reports.GetSilenceDuration(server) <
            environment_.tuning().GetStatusTimeout(environment_.topology()) +
-               environment_.tuning().max_pause_duration;
+               environment_.tuning().replica_wait_timeout;
   }
   if ((status->sync().has_missing_state() && status->sync().missing_state() == replicas_.state()) ||
       IsAheadOfReplay(server)) {
@@ -181,7 +181,7 @@ void Recovery::FinishRestoreIfReady(const wire::Record& head) {
   const TimePoint now = environment_.GetTime();
   if (!covered_time_) covered_time_ = now;
   // Replay is faster with every replica, so it waits for the last servers to load.
-  if (now - *covered_time_ < environment_.tuning().max_pause_duration) {
+  if (now - *covered_time_ < environment_.tuning().replica_wait_timeout) {
     for (NodeId server; server.value() < environment_.topology().server_count();
          server = server.GetNext()) {
       const wire::ServerStatus* status = replicas_.FindStatus(server);

@@ -181,7 +181,7 @@ bool ReplicaTracker::IsPauseAwaited(NodeId server) const {
   return view_.Contains(server) && member_counts_[partition.value()] == 1 &&
          !returned_servers_.ListGroupMembers(topology, partition).empty() &&
          silence > tuning.GetStatusInterval(topology) + tuning.link_timeout &&
-         silence < tuning.max_pause_duration;
+         silence < tuning.replica_wait_timeout;
 }
 
 void ReplicaTracker::ExcludeUnreachableServers() {

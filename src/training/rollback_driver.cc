@@ -61,7 +61,7 @@ bool RollbackDriver::HasWaitedForSlowMembers(PartitionId partition, size_t finis
   if (pending_count == 0 || finished_count < pending_count) return false;
   const TimePoint now = environment_.GetTime();
   const TimePoint deadline =
-      std::max(now + environment_.tuning().max_pause_duration,
+      std::max(now + environment_.tuning().replica_wait_timeout,
                phase_start_time_ + kSlowMemberFactor * (now - phase_start_time_));
   return now >= slow_member_deadlines_.try_emplace(partition, deadline).first->second;
 }

@@ -5,7 +5,7 @@
 namespace neurocut::training {
 
 void SegmentRenewer::RenewSegments(std::span<const LoggedBatch> step, Version head) {
-  const uint64_t lifetime = environment_.tuning().segment_lifetime_versions;
+  const uint64_t lifetime = environment_.tuning().steps.segment_lifetime_versions;
   for (const LoggedBatch& batch : step) {
     if (batch.last_version.value() > head.value() + lifetime / 2 ||
         renewals_.contains(batch.segment)) {

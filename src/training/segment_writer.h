@@ -9,7 +9,7 @@
 
 namespace neurocut::training {
 
-// No segment lives longer than this many times Tuning::segment_lifetime_versions.
+// No segment lives longer than this many times StepTuning::segment_lifetime_versions.
 inline constexpr uint32_t kMaxSegmentLifetimeScale = 16;
 
 // Writes segments to the controllers' logs, until a majority has synced each.

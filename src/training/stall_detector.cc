@@ -48,7 +48,7 @@ void StallDetector::ObserveProgress(NodeId server) {
 void StallDetector::ObserveComputation() {
   const runtime::Tuning& tuning = detector_.tuning();
   if ((plan_.batches.size() == 1 || plan_.is_replay) &&
-      SumSizes(plan_.batches) > tuning.max_training_pass_size) {
+      SumSizes(plan_.batches) > tuning.steps.max_training_pass_size) {
     computation_end_time_ =
         detector_.GetTime() + tuning.GetStatusInterval(detector_.topology()) + tuning.link_timeout;
   }

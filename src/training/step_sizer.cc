@@ -23,7 +23,8 @@ constexpr Duration kIntervalPerRow = 30us;
 uint64_t StepSizer::GetMaxWaitingSize() const { return kMaxWaitingStepCount * capacity_; }
 
 bool StepSizer::IsLargeStep(uint64_t size) const {
-  return size > std::max<uint64_t>(size_limit_ / 2, environment_.tuning().max_training_pass_size);
+  return size >
+         std::max<uint64_t>(size_limit_ / 2, environment_.tuning().steps.max_training_pass_size);
 }
 
 Duration StepSizer::GetStepInterval() const {
@@ -33,7 +34,7 @@ Duration StepSizer::GetStepInterval() const {
 }
 
 Duration StepSizer::GetAttemptTimeout() const {
-  return std::max(environment_.tuning().target_step_duration, typical_duration_) * 5 / 2;
+  return std::max(environment_.tuning().steps.target_step_duration, typical_duration_) * 5 / 2;
 }
 
 void StepSizer::ResumeFrom(uint64_t capacity) {
@@ -47,12 +48,12 @@ void StepSizer::ObserveAttempt(uint64_t size, Duration duration, uint64_t limite
   last_unlimited_size_ = size - limited_size;
   retry_size_ = 0;
   typical_duration_ += (duration - typical_duration_) / 4;
-  const uint64_t fitting_size =
-      size * ToSeconds(tuning.target_step_duration) / ToSeconds(std::max<Duration>(duration, 1ms));
-  if (duration > tuning.target_step_duration) {
+  const uint64_t fitting_size = size * ToSeconds(tuning.steps.target_step_duration) /
+                                ToSeconds(std::max<Duration>(duration, 1ms));
+  if (duration > tuning.steps.target_step_duration) {
     // A step of less than one pass is mostly fixed cost, which no smaller size removes.
     size_limit_ =
-        std::max<uint64_t>(std::min(size_limit_, fitting_size), tuning.training_pass_size);
+        std::max<uint64_t>(std::min(size_limit_, fitting_size), tuning.steps.training_pass_size);
   } else {
     // For the same reason, a short step understates the capacity.
     size_limit_ = std::clamp(fitting_size, size_limit_, 2 * std::max(size_limit_, size));

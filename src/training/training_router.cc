@@ -91,7 +91,7 @@ void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& re
     Job& job = jobs_[next_request_id_++];
     job.slices.resize(plan.slices_size());
     job.plan = std::move(plan);
-    job.deadline = now + kProgressTimeoutsPerPass * tuning.progress_timeout;
+    job.deadline = now + kProgressTimeoutsPerPass * tuning.steps.progress_timeout;
     job.row_read.emplace(router_.selector(), router_.hedge_budget(), log_route_, tuning.ping_delay);
   }
 }
@@ -133,7 +133,7 @@ Status TrainingRouter::StartPass(Job& job) {
   // does not grow with max_training_pass_size.
   dataflow::PassInput input{
       .parameters = runtime::GetGlobalParameters(base_),
-      .work_budget = dataflow::GetWorkBudget(tuning, tuning.training_pass_size)};
+      .work_budget = dataflow::GetWorkBudget(tuning, tuning.steps.training_pass_size)};
   input.is_replay = is_replay_;
   if (base_.has_rates()) input.output_bias_rate = base_.rates().output_bias_rate();
   for (int index = 0; const wire::RowReadReply::Rows& slice : job.slices) {

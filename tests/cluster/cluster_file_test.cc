@@ -39,8 +39,8 @@ TEST(ClusterFileTest, FormatIsTheInverseOfParse) {
   const std::string layout_id = GetLayoutId(config);
   config.trainer_mode = "dedicated";
   EXPECT_NE(GetLayoutId(config), layout_id);
-  EXPECT_EQ(BuildTuning(config).score_latency_target, 20ms);
-  EXPECT_EQ(BuildTuning(config).trainer_mode, runtime::TrainerMode::kDedicated);
+  EXPECT_EQ(BuildTuning(config).scoring.score_latency_target, 20ms);
+  EXPECT_EQ(BuildTuning(config).steps.trainer_mode, runtime::TrainerMode::kDedicated);
   config.has_automatic_http_ports = true;
   EXPECT_EQ(ParseClusterFile(FormatClusterFile(config).value()).value(), config);
 }

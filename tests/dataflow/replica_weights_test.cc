@@ -44,7 +44,8 @@ TEST(ReplicaWeightsTest, AssignsNoReplicaWithoutWeights) {
 
 TEST(ReplicaWeightsTest, FollowsSpeedButNotOneStall) {
   const runtime::Topology topology{runtime::ReplicaGroups(1, 4)};
-  const RoleAssignment roles(topology, {.trainer_mode = runtime::TrainerMode::kDedicated});
+  const RoleAssignment roles(topology,
+                             {.steps = {.trainer_mode = runtime::TrainerMode::kDedicated}});
   runtime::ServerSet view;
   for (uint32_t server = 1; server < 4; ++server) view.Insert(NodeId(server));
   ReplicaWeights weights(topology, roles);

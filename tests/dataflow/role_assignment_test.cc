@@ -25,8 +25,8 @@ void ForEachCluster(
     topology.controller_count = 1 + 2 * random.DrawBelow(3);
     topology.gateway_count = 1 + random.DrawBelow(16);
     Tuning tuning;
-    tuning.trainer_mode = static_cast<runtime::TrainerMode>(random.DrawBelow(3));
-    tuning.max_router_count = 1 + random.DrawBelow(64);
+    tuning.steps.trainer_mode = static_cast<runtime::TrainerMode>(random.DrawBelow(3));
+    tuning.steps.max_router_count = 1 + random.DrawBelow(64);
     check(topology, tuning, RoleAssignment(topology, tuning));
   }
 }
@@ -48,7 +48,7 @@ TEST(RoleAssignmentTest, RoutersAreAsManyDistinctTrainersAsAllowed) {
       if (roles.IsTrainer(server)) trainers.insert(server);
     }
     EXPECT_EQ(roles.training_routers().size(),
-              std::min<size_t>(trainers.size(), tuning.max_router_count));
+              std::min<size_t>(trainers.size(), tuning.steps.max_router_count));
     for (const NodeId router : roles.training_routers()) EXPECT_EQ(trainers.erase(router), 1);
   });
 }

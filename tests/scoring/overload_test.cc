@@ -87,7 +87,7 @@ TEST(SlightOverloadTest, ExcessIsRefusedInsteadOfSlow) {
 class LatencyTargetTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(LatencyTargetTest, LargerTargetAllowsALongerQueue) {
-  LoadedCluster run({.score_latency_target = 200ms}, GetParam());
+  LoadedCluster run({.scoring = {.score_latency_target = 200ms}}, GetParam());
   const Client& client = run.AddClient({.rows_per_second = 3 * kPassingRate});
   const TimePoint settled_time = run.scheduler().now() + 1s;
   run.FinishLoad(2s);
@@ -162,7 +162,7 @@ class IsolationTest : public testing::Test {
     return client;
   }
 
-  LoadedCluster run_{{.max_batch_visit_count = 80'000'000}};
+  LoadedCluster run_{{.steps = {.max_batch_visit_count = 80'000'000}}};
   const Client& scorer_ = run_.AddClient({.rows_per_second = kModerateRate});
   const Client& producer_ = AddProducer(run_);
 };
@@ -252,7 +252,7 @@ TEST_F(IsolationTest, BackfillIsRefusedBeforeItReachesTheLog) {
 }
 
 TEST(CostlyBatchTest, RouterCancelsTheTraceOfEachPassOverItsBudget) {
-  LoadedCluster run({.training_pass_size = 64});
+  LoadedCluster run({.steps = {.training_pass_size = 64}});
   int cancellation_count = 0;
   int over_budget_count = 0;
   run.cluster().set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {

@@ -41,7 +41,7 @@ inline wire::AdminRequest MakeRollback(uint64_t version, bool allows_downtime = 
 
 // A quarter of a partition's memory is too little for any rollback of a dense model.
 inline ClusterOptions MakeOptionsWithoutSpareMemory(uint32_t replica_count) {
-  return {.replica_count = replica_count, .tuning = {.min_spare_memory_bytes = 0}};
+  return {.replica_count = replica_count, .tuning = {.storage = {.min_spare_memory_bytes = 0}}};
 }
 inline std::unique_ptr<model::Network> MakeSmallModel(uint64_t /*seed*/) {
   return MakeDenseModel(3, 6);

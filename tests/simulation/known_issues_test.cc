@@ -26,7 +26,7 @@ ClusterOptions MakeLongStepOptions(runtime::TrainerMode trainer_mode) {
           .replica_count = 6,
           .slice_duration = 22ms,
           .links = {.min_delay = 500us, .max_delay = 3ms},
-          .tuning = {.trainer_mode = trainer_mode}};
+          .tuning = {.steps = {.trainer_mode = trainer_mode}}};
 }
 
 void AddHeavyTrainingLoad(Simulation& run) {

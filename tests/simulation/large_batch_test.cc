@@ -75,7 +75,8 @@ class LargeBatchTest : public testing::TestWithParam<std::pair<uint32_t, uint32_
 
 TEST_P(LargeBatchTest, EveryTrainerComputesPartOfBatch) {
   const auto scenario = [](Simulation& run) {
-    const bool uses_scorers = run.cluster.tuning().trainer_mode == runtime::TrainerMode::kOverflow;
+    const bool uses_scorers =
+        run.cluster.tuning().steps.trainer_mode == runtime::TrainerMode::kOverflow;
     std::set<NodeId> trainers;
     uint32_t max_pass_row_count = 0;
     run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
@@ -100,7 +101,7 @@ TEST_P(LargeBatchTest, EveryTrainerComputesPartOfBatch) {
     EXPECT_GE(max_pass_row_count, 256);
   };
   RunAndReplay(scenario);
-  RunAndReplay(scenario, {.trainer_mode = runtime::TrainerMode::kOverflow});
+  RunAndReplay(scenario, {.steps = {.trainer_mode = runtime::TrainerMode::kOverflow}});
 }
 
 TEST_P(LargeBatchTest, RowOverWorkLimitRejectsWholeBatch) {

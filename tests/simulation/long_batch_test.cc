@@ -81,7 +81,8 @@ class LongBatchTest : public testing::TestWithParam<uint32_t> {
 };
 
 TEST_P(LongBatchTest, PreparationOutlastsTheProgressTimeout) {
-  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/900), {.progress_timeout = 1s});
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/900),
+               {.steps = {.progress_timeout = 1s}});
   TimePoint prepare_time;
   run_->cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
     if (message.has_prepare()) {
@@ -111,7 +112,7 @@ TEST_P(LongBatchTest, SlowerReplicaStaysInTheView) {
 
 TEST_P(LongBatchTest, PassesOutlastSeveralSegmentLifetimes) {
   StartCluster(MakeDenseModel(/*layer_count=*/3, /*layer_size=*/24),
-               {.segment_lifetime_versions = 8});
+               {.steps = {.segment_lifetime_versions = 8}});
   // The coordinator must fetch the segment before it can renew it.
   run_->cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
     return !message.has_segment() || receiver != run_->cluster.GetCoordinator() ||
@@ -175,7 +176,7 @@ TEST_P(ThreeReplicaLongBatchTest, LongPausesInTurnRefuseNoBatch) {
 // A row visits 100 connections, and activates 100 neurons.
 TEST_P(LongBatchTest, ActiveNeuronsCountTowardTheWorkBudget) {
   StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/100),
-               {.max_batch_visit_count = 300'000, .max_batch_work = 600'000});
+               {.steps = {.max_batch_visit_count = 300'000, .max_batch_work = 600'000}});
   run_->history.AllowAnyRejection();
   EXPECT_EQ(SendBatches({MakeBatch(2000), MakeBatch(100)}).rejected_batch_count, 1);
   EXPECT_EQ(GetAppliedRowCount(), 100);
@@ -183,7 +184,7 @@ TEST_P(LongBatchTest, ActiveNeuronsCountTowardTheWorkBudget) {
 
 TEST_P(LongBatchTest, BatchOverTheMemoryBudgetIsRejected) {
   StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
-               {.base_step_memory_bytes = 2'000'000});
+               {.steps = {.base_step_memory_bytes = 2'000'000}});
   run_->history.AllowAnyRejection();
   const std::string view = run_->cluster.decision().record().view();
   EXPECT_EQ(SendBatches({MakeBatch(5), MakeBatch(400), MakeBatch(7)}).rejected_batch_count, 1);
@@ -193,7 +194,7 @@ TEST_P(LongBatchTest, BatchOverTheMemoryBudgetIsRejected) {
 
 TEST_P(LongBatchTest, IncompleteGroupRejectsNoBatchForItsMemory) {
   StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
-               {.base_step_memory_bytes = 2'000'000});
+               {.steps = {.base_step_memory_bytes = 2'000'000}});
   run_->history.AllowAnyRejection();
   run_->cluster.Kill(NodeId(0), Crash::kProcess, 10s);
   run_->scheduler.RunFor(2s);
@@ -210,7 +211,7 @@ class ConsecutiveStepsTest : public LongBatchTest {
 
   void SetUp() override {
     StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
-                 {.base_step_memory_bytes = kBaseBytes});
+                 {.steps = {.base_step_memory_bytes = kBaseBytes}});
     run_->cluster.set_interceptor([this](NodeId, NodeId, wire::Envelope& message) {
       peak_bytes_ = std::max(peak_bytes_, message.server_status().report().parameter_bytes());
       is_writing_checkpoint_ |= message.server_status().storage().is_writing_checkpoint();
@@ -266,7 +267,7 @@ TEST_P(ConsecutiveStepsTest, ReplayWaitsForOldValuesToExpire) {
 
 TEST_P(LongBatchTest, StepOverTheMemoryBudgetIsSplit) {
   StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
-               {.base_step_memory_bytes = 2'000'000});
+               {.steps = {.base_step_memory_bytes = 2'000'000}});
   std::vector<runtime::TrainRequest> batches;
   for (uint32_t input = 0; input < 400; input += 10) batches.push_back(MakeBatch(10, input));
   SendBatches(batches);
@@ -276,7 +277,7 @@ TEST_P(LongBatchTest, StepOverTheMemoryBudgetIsSplit) {
 
 TEST_P(LongBatchTest, ReplayHasNoMemoryBudget) {
   StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/400),
-               {.base_step_memory_bytes = 0});
+               {.steps = {.base_step_memory_bytes = 0}});
   run_->cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
     if (message.has_stage_request()) message.mutable_stage_request()->set_is_replay(true);
     return true;

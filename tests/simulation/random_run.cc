@@ -62,28 +62,29 @@ void DrawPlacement(size_t layer_count, Random& random, ClusterOptions& options) 
 // Small limits make the workload's small batches take the paths of large ones.
 void DrawTuning(Scheduler& source, runtime::Tuning& tuning) {
   using enum runtime::TrainerMode;
-  tuning.standard_row_work = source.DrawElement(std::array{20'000, 20'000, 50});
-  tuning.max_scoring_pass_size = source.DrawElement(std::array{160, 16, 2});
-  tuning.max_training_pass_size = source.DrawElement(std::array{512, 128, 32});
-  tuning.training_pass_size = tuning.max_training_pass_size / 2;
-  tuning.live_hedge_factor = source.DrawElement(std::array{1.25, 0.5});
-  tuning.background_hedge_factor = source.DrawElement(std::array{2.5, 0.5});
+  tuning.passes.standard_row_work = source.DrawElement(std::array{20'000, 20'000, 50});
+  tuning.scoring.max_scoring_pass_size = source.DrawElement(std::array{160, 16, 2});
+  tuning.steps.max_training_pass_size = source.DrawElement(std::array{512, 128, 32});
+  tuning.steps.training_pass_size = tuning.steps.max_training_pass_size / 2;
+  tuning.passes.live_hedge_factor = source.DrawElement(std::array{1.25, 0.5});
+  tuning.passes.background_hedge_factor = source.DrawElement(std::array{2.5, 0.5});
   tuning.ping_delay = source.DrawDuration(5ms, 60ms);
-  tuning.trainer_mode = source.DrawElement(std::array{kAutomatic, kShared, kDedicated, kOverflow});
-  tuning.max_router_count = source.DrawElement(std::array{64, 2});
-  tuning.max_owner_count = source.DrawElement(std::array{10, 2, 1});
-  tuning.max_passes_per_router = source.DrawElement(std::array{4, 1});
-  tuning.pass_budget_factor = source.DrawElement(std::array{8, 2});
-  tuning.target_step_duration = source.DrawElement(std::array{400ms, 100ms});
-  tuning.max_batch_visit_count = source.DrawElement(std::array{1'000'000'000, 20'000, 1'000});
-  tuning.segment_lifetime_versions = source.DrawElement(std::array{128, 8});
+  tuning.steps.trainer_mode =
+      source.DrawElement(std::array{kAutomatic, kShared, kDedicated, kOverflow});
+  tuning.steps.max_router_count = source.DrawElement(std::array{64, 2});
+  tuning.steps.max_owner_count = source.DrawElement(std::array{10, 2, 1});
+  tuning.steps.max_passes_per_router = source.DrawElement(std::array{4, 1});
+  tuning.passes.pass_budget_factor = source.DrawElement(std::array{8, 2});
+  tuning.steps.target_step_duration = source.DrawElement(std::array{400ms, 100ms});
+  tuning.steps.max_batch_visit_count = source.DrawElement(std::array{1'000'000'000, 20'000, 1'000});
+  tuning.steps.segment_lifetime_versions = source.DrawElement(std::array{128, 8});
 }
 
 // Small limits make some snapshots expire, and some rollbacks need downtime.
 void DrawAdminLimits(Scheduler& source, ClusterOptions& options) {
   options.snapshot_interval = source.DrawDuration(500ms, 20s);
   options.snapshot_budget_bytes = source.DrawElement(std::array{0, 0, 20'000, 2'000});
-  options.tuning.min_spare_memory_bytes =
+  options.tuning.storage.min_spare_memory_bytes =
       source.DrawElement(std::array{1 << 30, 1 << 30, 2'000, 0});
 }
 
@@ -192,7 +193,8 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   if (options.has_admin_actions) DrawAdminLimits(source, cluster);
   if (source.random().DrawBool(0.2)) {
     // Every gateway then forwards most of its requests.
-    cluster.tuning.forwarding_slowdown_factor = cluster.tuning.forwarding_latency_share = 0;
+    cluster.tuning.scoring.forwarding_slowdown_factor =
+        cluster.tuning.scoring.forwarding_latency_share = 0;
   }
   Simulation simulation(seed, std::move(model), cluster, options.trace_file);
   Scheduler& scheduler = simulation.scheduler;

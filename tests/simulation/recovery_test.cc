@@ -154,7 +154,7 @@ TEST(RecoveryTest, ServerWithASlowDigestRejoinsAfterOneSnapshot) {
       if (receiver == server && message.snapshot_reply().is_last() &&
           transfer_ids.insert(message.snapshot_reply().transfer_id()).second) {
         run.cluster.GetMachine(server).compute_resume_time =
-            run.scheduler.now() + 2 * run.cluster.tuning().max_pause_duration;
+            run.scheduler.now() + 2 * run.cluster.tuning().storage.state_retention_duration;
       }
       return true;
     });
@@ -177,7 +177,7 @@ bool RejoinWithPauses(Simulation& run, int paused_copy_count, int& copy_count) {
   run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
     if (receiver == server && message.snapshot_reply().is_last() &&
         ++copy_count <= paused_copy_count) {
-      run.cluster.Pause(server, 2 * run.cluster.tuning().max_pause_duration);
+      run.cluster.Pause(server, 2 * run.cluster.tuning().storage.state_retention_duration);
     }
     return true;
   });

@@ -76,7 +76,7 @@ TEST_F(SlowReaderTest, ReaderThatGainsGroundIsServedHoweverFarItIsBehind) {
 }
 
 TEST_F(SlowReaderTest, SnapshotEndsOnceItsOldVersionsExceedTheSpareMemory) {
-  environment_.mutable_tuning().min_spare_memory_bytes = 0;
+  environment_.mutable_tuning().storage.min_spare_memory_bytes = 0;
   wire::SnapshotRequest request;
   *request.mutable_state() = position_;
   const auto receives_chunk = [&] {

@@ -56,7 +56,7 @@ class SingleServerRun {
     states_.push_back(replica_.newest());
     if (states_.size() > kRetainedStateCount) states_.pop_front();
     StartPass(wire::BULK_SCORING, replica_.newest()->id, /*row_count=*/1);
-    environment_.AdvanceTime(2 * environment_.tuning().max_pause_duration);
+    environment_.AdvanceTime(2 * environment_.tuning().storage.state_retention_duration);
   }
 
   void StartAttempt() {

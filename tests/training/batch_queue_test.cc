@@ -11,7 +11,7 @@ namespace {
 
 wire::Batch& AddBatch(wire::Submissions& submissions) {
   wire::Submission& submission = *submissions.add_submissions();
-  submission.set_last_version(runtime::Tuning().segment_lifetime_versions);
+  submission.set_last_version(runtime::Tuning().steps.segment_lifetime_versions);
   return *submission.mutable_batch();
 }
 

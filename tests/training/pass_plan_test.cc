@@ -75,8 +75,8 @@ TEST(PassPlanTest, PassesAreNeitherOverTheirSizeLimitNorFarBelowIt) {
   for (const size_t router_count : {1, 5, 64}) {
     for (uint64_t size = 1; size < 200'000; size += 1 + size / 10) {
       const size_t count = ChoosePassCount(tuning, size, router_count, /*partition_count=*/40);
-      EXPECT_LE(size, count * tuning.max_training_pass_size);
-      EXPECT_TRUE(count == 1 || size / count >= tuning.max_training_pass_size / 16) << size;
+      EXPECT_LE(size, count * tuning.steps.max_training_pass_size);
+      EXPECT_TRUE(count == 1 || size / count >= tuning.steps.max_training_pass_size / 16) << size;
     }
   }
 }

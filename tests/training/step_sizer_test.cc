@@ -21,7 +21,7 @@ class StepSizerTest : public testing::Test {
   }
 
   FakeEnvironment environment_{{}, NodeId(1)};
-  const Duration target_ = environment_.tuning().target_step_duration;
+  const Duration target_ = environment_.tuning().steps.target_step_duration;
   StepSizer sizer_{environment_};
 };
 
@@ -38,7 +38,7 @@ TEST_F(StepSizerTest, StepWithOneMoreBatchStaysWithinTheRowLimitOfTheArithmetic)
 
 TEST_F(StepSizerTest, FixedCostShrinksNoStepBelowHalfAPass) {
   RunSteps(40, 2 * target_, 1us);
-  EXPECT_EQ(sizer_.GetNextStepSize(), environment_.tuning().training_pass_size);
+  EXPECT_EQ(sizer_.GetNextStepSize(), environment_.tuning().steps.training_pass_size);
   EXPECT_GT(sizer_.GetAttemptTimeout(), 4 * target_);
 }
 

@@ -63,7 +63,7 @@ StatusOr<LogCopier::Outcome> LogCopier::CopySteps(uint32_t controller_index,
   if (ListMissingSteps(source, current_version).empty()) return Outcome{read_log_(read).status()};
   // A log lists a segment under the end of its lifetime.
   const uint64_t max_lifetime =
-      training::kMaxSegmentLifetimeScale * runtime::Tuning().segment_lifetime_versions;
+      training::kMaxSegmentLifetimeScale * runtime::Tuning().steps.segment_lifetime_versions;
   while (!ListMissingSteps(source, current_version).empty()) {
     *read.mutable_cursor() = source.cursor;
     read.clear_versions();

@@ -64,7 +64,7 @@ void StepAssembler::DropExpiredSegments() {
     for (const auto& reference : record.segments())
       needed_keys.insert(runtime::GetSegmentKey(reference));
   }
-  const uint64_t lifetime = runtime::Tuning().segment_lifetime_versions;
+  const uint64_t lifetime = runtime::Tuning().steps.segment_lifetime_versions;
   std::erase_if(segments_, [&](const auto& entry) {
     return entry.second.last_version() + lifetime < last_record_version_ &&
            !needed_keys.contains(entry.first);
