@@ -40,7 +40,7 @@ class FailureDetector final : public runtime::Environment {
   // than every timeout.
   std::optional<Duration> GetSilence(NodeId peer) const;
   // Whether the peer has been silent for half of the pause timeout.
-  bool IsSuspect(NodeId peer) const { return GetSilence(peer) >= tuning().pause_timeout / 2; }
+  bool IsUnresponsive(NodeId peer) const { return GetSilence(peer) >= tuning().pause_timeout / 2; }
 
   // Checks the link to the most recently heard of `peers`, or to all if one is unreachable.
   void WatchOneOf(std::span<const NodeId> peers);

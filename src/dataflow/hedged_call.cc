@@ -46,7 +46,9 @@ bool HedgedCall::SendToNextNode(absl::FunctionRef<void(NodeId)> send) {
 TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> send) {
   FailureDetector& detector = selector_.detector();
   const TimePoint now = detector.GetTime();
-  const auto is_suspect = [&](const Request& request) { return detector.IsSuspect(request.node); };
+  const auto is_unresponsive = [&](const Request& request) {
+    return detector.IsUnresponsive(request.node);
+  };
   const Duration hedge_delay = may_hedge ? hedge_delay_ : 2 * hedge_delay_;
   if (now >= resend_time_) {
     resend_time_ = now + (now - start_time_);
@@ -58,7 +60,7 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
     } else if (budget_.has_credit() && SendToNextNode(send)) {
       budget_.SpendCredit();
     }
-  } else if (std::ranges::all_of(pending_, is_suspect)) {
+  } else if (std::ranges::all_of(pending_, is_unresponsive)) {
     if (!SendToNextNode(send) && pending_.empty()) {
       resend_time_ = std::min(resend_time_, now + detector.tuning().ping_delay);
     }

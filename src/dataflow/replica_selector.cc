@@ -33,7 +33,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
   size_t candidate_count = 0;
   const size_t failed_count = std::ranges::count_if(
       std::span(route.nodes).first(route.preferred_count),
-      [this](NodeId node) { return !IsInView(node) || detector_.IsSuspect(node); });
+      [this](NodeId node) { return !IsInView(node) || detector_.IsUnresponsive(node); });
   const size_t preferred_count = std::min(route.preferred_count + failed_count, route.linked_count);
   const size_t active_count = std::min(route.active_count + failed_count, route.linked_count);
   for (size_t rank = 0; rank < route.nodes.size(); ++rank) {

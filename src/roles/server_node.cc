@@ -118,7 +118,7 @@ void ServerNode::HandleStageRequest(NodeId router, wire::StageRequest& request) 
   replica_.CommitThrough(state::CommittedStateId(request.state()));
   const state::StateHandle state = replica_.FindCommitted(request.state());
   const bool is_training = request.pass_class() == wire::TRAINING;
-  // Declining would make this server the suspect.
+  // Declining would fail the attempt on this server.
   if (is_training && attempts_.IsOverMemoryBudget(request.attempt())) return;
   const auto gradients = is_training ? attempts_.JoinAttempt(request) : nullptr;
   if (!state || (is_training && !gradients)) {
@@ -317,7 +317,7 @@ void ServerNode::SendStatus() {
   status.mutable_scrub()->set_scrubbed_checkpoint_version(
       scrubber_.GetScrubbedCheckpointVersion().value());
   status.mutable_scrub()->set_scrubbed_state_version(scrubber_.GetScrubbedStateVersion().value());
-  status.mutable_scrub()->set_suspicion_id(scrubber_.suspicion_id());
+  status.mutable_scrub()->set_unverified_steps_id(scrubber_.suspicion_id());
   report.set_corruption_count(scrubber_.corruption_count());
   status.mutable_storage()->set_has_disk_error(checkpoint_store_.has_disk_error());
   status.set_scored_rows_per_second(load_.scored_rows_per_second);

@@ -46,7 +46,7 @@ void Scrubber::ObserveTrainingPass(Version base_version) {
 }
 
 void Scrubber::HandleDesiredState(const wire::DesiredState& desired_state) {
-  if (desired_state.scrub().resolved_suspicion_id() == suspicion_id_) suspicion_id_ = 0;
+  if (desired_state.scrub().verified_steps_id() == suspicion_id_) suspicion_id_ = 0;
   committed_version_ = Version(desired_state.state().version());
   awaited_version_ = Version(desired_state.scrub().awaited_scrub_version());
   may_train_ = desired_state.sync().is_in_view();

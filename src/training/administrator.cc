@@ -171,7 +171,7 @@ const wire::StateId* Administrator::FindUnscrubbedSnapshot(const wire::Record& h
   if (state_->snapshots().empty()) return nullptr;
   const wire::StateId& state = state_->snapshots().rbegin()->record().state();
   const bool is_scrubbed = state.version() <= head.previous_checkpoint().version() ||
-                           parts_.checkpoints.PrecedesSuspectSteps(state);
+                           parts_.checkpoints.PrecedesUnverifiedSteps(state);
   return is_scrubbed ? nullptr : &state;
 }
 

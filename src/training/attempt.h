@@ -32,17 +32,17 @@ struct AttemptPlan {
 
 struct AttemptFailure {
   enum class Cause {
-    kStall,             // Of `suspects`. If there are none, a message was lost or a batch hangs.
-    kBrokenLink,        // Each broken link has one of `suspects` at an end.
-    kComputation,       // Of the only suspect, or else of every replica of a partition.
+    kStall,             // If no server has failed, a message was lost or a batch hangs.
+    kBrokenLink,        // Each broken link has one of `failed_servers` at an end.
+    kComputation,       // On the failed server, or else on every replica of a partition.
     kMissingRows,       // No controller has one of the segments.
     kRejectedBatch,     // Other passes had already added gradients of that batch.
-    kOverMemoryBudget,  // On the only suspect. The reason is the refusal for a single batch.
-    kFullHistory,       // The only suspect must first free the old values of earlier steps.
+    kOverMemoryBudget,  // On the failed server. The reason is a single batch's refusal.
+    kFullHistory,       // The failed server must first free the old values of earlier steps.
   };
 
   Cause cause = Cause::kStall;
-  std::vector<NodeId> suspects;
+  std::vector<NodeId> failed_servers;
   std::string reason;
   std::vector<NodeId> link_ends;  // For kBrokenLink.
 };

@@ -39,7 +39,8 @@ void AttemptDriver::RetainServers(const runtime::ServerSet& next_view) {
   if (phase_ == Phase::kPrepared || phase_ == Phase::kFailed) return;
   for (const NodeId server : participants_.ListServers()) {
     if (next_view.Contains(server)) continue;
-    if (IsNeeded(server)) return Fail({.suspects = {server}, .reason = "it has left the view"});
+    if (IsNeeded(server))
+      return Fail({.failed_servers = {server}, .reason = "it has left the view"});
     participants_.Erase(server);
     plan_.view.Erase(server);
     if (preparation_) preparation_->DropFollower(server);
@@ -67,7 +68,7 @@ void AttemptDriver::HandleProgress(NodeId server, const wire::AttemptProgress& p
   if (!IsRunning() || !participants_.Contains(server) || progress.attempt() != plan_.id) return;
   if (progress.has_exceeded_memory_budget()) {
     return Fail({.cause = AttemptFailure::Cause::kOverMemoryBudget,
-                 .suspects = {server},
+                 .failed_servers = {server},
                  .reason = fmt::format(
                      "the batch is over the memory budget: its gradients need more than {} MB on "
                      "{}; send its rows in smaller batches",
@@ -76,7 +77,7 @@ void AttemptDriver::HandleProgress(NodeId server, const wire::AttemptProgress& p
   }
   if (progress.lacks_memory()) {
     return Fail({.cause = AttemptFailure::Cause::kFullHistory,
-                 .suspects = {server},
+                 .failed_servers = {server},
                  .reason = fmt::format("earlier steps fill the memory budget of {}",
                                        environment_.topology().GetName(server))});
   }
@@ -93,14 +94,14 @@ void AttemptDriver::HandlePassReport(NodeId router, const wire::PassReport& repo
   }
   for (const uint32_t server : report.gradient_servers()) {
     if (participants_.Contains(NodeId(server))) continue;
-    return Fail({.suspects = {NodeId(server)}, .reason = "it has left the view"});
+    return Fail({.failed_servers = {NodeId(server)}, .reason = "it has left the view"});
   }
 }
 
 void AttemptDriver::HandlePrepared(NodeId sender, const wire::Prepared& report) {
   if (!report.is_declined()) return preparation_->HandleReport(report);
   if (report.error().empty()) {
-    return Fail({.suspects = {sender}, .reason = "it declined to prepare a step"});
+    return Fail({.failed_servers = {sender}, .reason = "it declined to prepare a step"});
   }
   Fail({AttemptFailure::Cause::kComputation, {sender}, report.error()});
 }
@@ -131,7 +132,8 @@ TimePoint AttemptDriver::Advance() {
   if (!failure) return stall_detector_.check_time();
   // A router never stops waiting for a backward reply, whichever server owes it.
   const bool can_continue =
-      !failure->suspects.empty() && std::ranges::all_of(failure->suspects, [this](NodeId server) {
+      !failure->failed_servers.empty() &&
+      std::ranges::all_of(failure->failed_servers, [this](NodeId server) {
         return !IsNeeded(server) && (preparation_ || participants_.Contains(server));
       });
   if (can_continue) {

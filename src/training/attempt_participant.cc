@@ -278,7 +278,7 @@ void AttemptParticipant::PrepareDeltas() {
   if (absl::IsAborted(is_prepared.status())) {
     message.mutable_scrub_request()->set_range_index(replica_.mismatched_range());
     environment_.Multicast(attempt_->members, message);
-    // Declining would make this server the suspect. The scrub shows which one is corrupt.
+    // Declining would remove this server. The scrub shows which one is corrupt.
     return Abandon();
   }
   if (!CheckSliceResult(is_prepared)) return;

@@ -242,7 +242,7 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
                                  environment_.tuning().steps.segment_lifetime_versions / 4);
   uint64_t size = 0;
   const size_t max_batch_count =
-      suspect_count_ == 0 ? kMaxBatchesPerStep : (suspect_count_ + 1) / 2;
+      failed_batch_count_ == 0 ? kMaxBatchesPerStep : (failed_batch_count_ + 1) / 2;
   StepRowLimits row_limits;
   FirstBatchIsolation first_batches;
   for (auto next = waiting_.begin(); next != waiting_.end() && taken.size() < max_batch_count;) {
@@ -286,7 +286,8 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
     }
   }
   ReturnBatches(std::move(postponed));
-  suspect_count_ = waiting_.empty() ? 0 : suspect_count_ - std::min(suspect_count_, taken.size());
+  failed_batch_count_ =
+      waiting_.empty() ? 0 : failed_batch_count_ - std::min(failed_batch_count_, taken.size());
   return taken;
 }
 
@@ -299,7 +300,7 @@ void BatchQueue::ReturnBatches(std::vector<LoggedBatch> batches) {
 }
 
 void BatchQueue::BisectFailedBatches(size_t batch_count, std::string_view error) {
-  suspect_count_ = batch_count > 1 ? batch_count : 0;
+  failed_batch_count_ = batch_count > 1 ? batch_count : 0;
   if (batch_count > 1) return;
   const wire::Batch& batch = waiting_.begin()->second.header;
   Quarantine& quarantine = quarantines_[batch.producer_id()];

@@ -127,7 +127,7 @@ class BatchQueue {
   std::map<std::string, TimePoint> throttle_end_times_;
   std::map<std::string, Quarantine> quarantines_;  // By producer.
   Pauses pauses_;
-  size_t suspect_count_ = 0;  // One of this many first batches makes steps fail.
+  size_t failed_batch_count_ = 0;  // One of this many first batches makes steps fail.
   bool has_unassigned_failure_ = false;
 
   Answers unassigned_answers_;

@@ -116,13 +116,13 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
   return true;
 }
 
-bool CheckpointPlanner::PrecedesSuspectSteps(const wire::StateId& state) const {
+bool CheckpointPlanner::PrecedesUnverifiedSteps(const wire::StateId& state) const {
   const Duration absence_timeout =
       std::max(kAbsenceIntervalCount * interval_, environment_.tuning().stability_window);
   for (NodeId server; server.value() < environment_.topology().server_count();
        server = server.GetNext()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
-    if (status != nullptr && status->scrub().suspicion_id() != 0) return false;
+    if (status != nullptr && status->scrub().unverified_steps_id() != 0) return false;
     if (cleared_versions_[server.value()] >= state.version()) continue;
     if (!replicas_.view().Contains(server) &&
         environment_.GetTime() - contact_times_[server.value()] > absence_timeout) {
@@ -137,7 +137,7 @@ bool CheckpointPlanner::PrecedesSuspectSteps(const wire::StateId& state) const {
 
 bool CheckpointPlanner::IsScrubbed(const wire::Checkpoint& checkpoint) const {
   return IsHeldInEveryGroup(checkpoint, /*requires_scrub=*/true) &&
-         PrecedesSuspectSteps(checkpoint.state());
+         PrecedesUnverifiedSteps(checkpoint.state());
 }
 
 // A stalled disk may be only slow, so it is waited for if its group has no working one.
@@ -168,7 +168,7 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
   for (NodeId server; server.value() < contact_times_.size(); server = server.GetNext()) {
     const bool is_in_view = replicas_.view().Contains(server);
     const wire::ServerStatus* status = replicas_.FindStatus(server);
-    if (status != nullptr && status->scrub().suspicion_id() == 0) {
+    if (status != nullptr && status->scrub().unverified_steps_id() == 0) {
       uint64_t& cleared_version = cleared_versions_[server.value()];
       cleared_version = std::max(cleared_version, status->scrub().scrubbed_state_version());
     }

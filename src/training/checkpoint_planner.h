@@ -45,7 +45,7 @@ class CheckpointPlanner {
   void FillRetention(const wire::Record& head, wire::DesiredState& desired_state) const;
   // Whether no server can still find that a step up to `state` has read its corrupt memory.
   // A server that is out of contact is awaited for a limited time, since the log grows meanwhile.
-  bool PrecedesSuspectSteps(const wire::StateId& state) const;
+  bool PrecedesUnverifiedSteps(const wire::StateId& state) const;
   // Forgets the checkpoints that the newest record does not name.
   void Reset();
 

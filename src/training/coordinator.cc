@@ -157,7 +157,7 @@ void Coordinator::Supervise() {
 TimePoint Coordinator::AdvanceAttempt() {
   if (!attempt_) return kDistantFuture;
   const TimePoint deadline = attempt_->Advance();
-  if (const auto failure = attempt_->TakeFollowerFailure()) ExcludeSuspects(*failure);
+  if (const auto failure = attempt_->TakeFollowerFailure()) ExcludeFailedServers(*failure);
   if (const uint64_t count = replicas_.view_change_count();
       std::exchange(handled_view_change_count_, count) != count) {
     attempt_->RetainServers(replicas_.GetNextView());
@@ -183,8 +183,8 @@ TimePoint Coordinator::AdvanceAttempt() {
   return kDistantFuture;
 }
 
-void Coordinator::ExcludeSuspects(const AttemptFailure& failure) {
-  replicas_.Exclude(failure.suspects, failure.reason);
+void Coordinator::ExcludeFailedServers(const AttemptFailure& failure) {
+  replicas_.Exclude(failure.failed_servers, failure.reason);
   last_exclusion_time_ = environment_.GetTime();
   for (const NodeId server : failure.link_ends) broken_link_times_[server] = last_exclusion_time_;
 }
@@ -205,11 +205,11 @@ void Coordinator::HandleFailedAttempt(AttemptFailure failure) {
   // A replayed step has been computed before, so its batches are not at fault.
   const bool has_new_batches = !recovery_.is_active() && !step_.empty();
   const FailureClassifier::Diagnosis diagnosis =
-      !has_new_batches ? FailureClassifier::Diagnosis{.are_suspects_faulty = true}
+      !has_new_batches ? FailureClassifier::Diagnosis{.are_servers_faulty = true}
                        : failure_classifier_.ClassifyFailure(failure, replicas_.view());
-  if (diagnosis.are_suspects_faulty) {
-    ExcludeSuspects(failure);
-    if (failure.suspects.empty()) {
+  if (diagnosis.are_servers_faulty) {
+    ExcludeFailedServers(failure);
+    if (failure.failed_servers.empty()) {
       environment_.Log(runtime::Severity::kWarning, "repeating an attempt: " + failure.reason);
     }
     // The second failure in a row may mean that the timeouts are too short for this cluster.
@@ -235,7 +235,7 @@ void Coordinator::HandleOverMemoryBudget(const AttemptFailure& failure) {
   if (step_.size() != 1) return SplitStep("needs too much memory");
   if (!step_.front().rejection.empty()) return;
   const runtime::Topology& topology = environment_.topology();
-  const PartitionId partition = topology.GetPartition(failure.suspects.front());
+  const PartitionId partition = topology.GetPartition(failure.failed_servers.front());
   if (replicas_.view().ListGroupMembers(topology, partition).size() ==
       topology.GetReplicaCount(partition)) {
     step_.front().rejection = failure.reason;
@@ -299,7 +299,7 @@ void Coordinator::StartAttempt(const wire::Record& base, std::span<LoggedBatch> 
     plan.rollback_id = rollback->id();
   }
   std::erase_if(plan.routers, [&](NodeId router) {
-    return !plan.view.Contains(router) || environment_.IsSuspect(router);
+    return !plan.view.Contains(router) || environment_.IsUnresponsive(router);
   });
   if (plan.routers.empty()) plan.routers = plan.view.ListServers();
   for (const NodeId router : plan.routers)

@@ -58,7 +58,7 @@ class Coordinator {
   void Supervise();
 
   TimePoint AdvanceAttempt();
-  void ExcludeSuspects(const AttemptFailure& failure);
+  void ExcludeFailedServers(const AttemptFailure& failure);
   void HandleFailedAttempt(AttemptFailure failure);
   void HandleOverMemoryBudget(const AttemptFailure& failure);
   void SplitStep(std::string_view problem);

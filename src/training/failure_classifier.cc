@@ -7,7 +7,7 @@ namespace {
 
 // After this many stalls in a row, the timeouts are at their longest.
 constexpr uint32_t kMinStallCount = 6;
-// Of the stalls without a suspect, or of the failures of one whole group.
+// Of the stalls without a failed server, or of the failures of one whole group.
 constexpr uint32_t kMinRepetitionCount = 3;
 // The first failure in a control interval may still be an effect of the last attempt.
 constexpr uint32_t kMaxControlStartCount = 2;
@@ -79,26 +79,26 @@ FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure&
   uint32_t repetition_count = 0;
   std::optional<PartitionId> failing_partition;
   const auto is_silent = [this](NodeId server) {
-    return environment_.IsSuspect(server) || environment_.IsUnreachable(server);
+    return environment_.IsUnresponsive(server) || environment_.IsUnreachable(server);
   };
-  // A server that restarts quickly answers every ping, so it is no suspect.
+  // A server that restarts quickly answers every ping, so `failure` does not name it.
   runtime::ServerSet failed_servers = restarted_servers_;
-  for (const NodeId server : failure.suspects) failed_servers.Insert(server);
+  for (const NodeId server : failure.failed_servers) failed_servers.Insert(server);
   if (failed_servers.ListServers().empty() && std::ranges::none_of(view.ListServers(), is_silent)) {
     repetition_count = ++stalls.unattributed_count;
   }
-  std::map<PartitionId, NodeId> suspects;
+  std::map<PartitionId, NodeId> last_failed_members;
   for (const NodeId server : failed_servers.ListServers()) {
     stalls.failed_servers.Insert(server);
-    suspects[topology.GetPartition(server)] = server;
+    last_failed_members[topology.GetPartition(server)] = server;
   }
   const auto has_failed = [&](NodeId server) { return stalls.failed_servers.Contains(server); };
-  for (const auto& [partition, suspect] : suspects) {
+  for (const auto& [partition, last_member] : last_failed_members) {
     const std::vector<NodeId> members = view.ListGroupMembers(topology, partition);
     if (!std::ranges::all_of(members, has_failed)) continue;
     for (const NodeId member : members) stalls.failed_servers.Erase(member);
-    if (!restarted_servers_.Contains(suspect)) {
-      stalls.failure_timestamps[suspect] = status_timestamps_[suspect];
+    if (!restarted_servers_.Contains(last_member)) {
+      stalls.failure_timestamps[last_member] = status_timestamps_[last_member];
     }
     if (const uint32_t count = ++stalls.group_failure_counts[partition]; count > repetition_count) {
       repetition_count = count;
@@ -107,13 +107,13 @@ FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure&
   }
   if (repetition_count < kMinRepetitionCount || stalls.count < kMinStallCount ||
       now - stalls.start_time < environment_.tuning().stability_window) {
-    return {.are_suspects_faulty = true};
+    return {.are_servers_faulty = true};
   }
-  if (!failing_partition) return {.are_suspects_faulty = true, .are_batches_faulty = true};
+  if (!failing_partition) return {.are_servers_faulty = true, .are_batches_faulty = true};
   if (stalls.has_resumed_server) {
     control_.reset();
   } else if (control_) {
-    return {.are_suspects_faulty = true,
+    return {.are_servers_faulty = true,
             .are_batches_faulty = control_->result == ControlResult::kGroupSurvived};
   } else {
     control_ = ControlInterval{*failing_partition,
@@ -121,21 +121,21 @@ FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure&
                                         environment_.tuning().stability_window)};
   }
   stalls_.reset();  // Other batches will be first in the queue.
-  return {.are_suspects_faulty = true, .defers_batches = true};
+  return {.are_servers_faulty = true, .defers_batches = true};
 }
 
 FailureClassifier::Diagnosis FailureClassifier::ClassifyFailure(const AttemptFailure& failure,
                                                                 const runtime::ServerSet& view) {
   if (failure.cause == AttemptFailure::Cause::kStall) return CountStall(failure, view);
   if (failure.cause == AttemptFailure::Cause::kBrokenLink) ObserveNetworkFault();
-  if (failure.cause != AttemptFailure::Cause::kComputation) return {.are_suspects_faulty = true};
-  if (failure.suspects.empty()) return {.are_batches_faulty = true};
+  if (failure.cause != AttemptFailure::Cause::kComputation) return {.are_servers_faulty = true};
+  if (failure.failed_servers.empty()) return {.are_batches_faulty = true};
   const runtime::Topology& topology = environment_.topology();
-  const NodeId server = failure.suspects.front();
+  const NodeId server = failure.failed_servers.front();
   const bool is_server_faulty =
       !std::exchange(has_seen_error_, true) &&
       view.ListGroupMembers(topology, topology.GetPartition(server)).size() > 1;
-  return {.are_suspects_faulty = is_server_faulty, .are_batches_faulty = !is_server_faulty};
+  return {.are_servers_faulty = is_server_faulty, .are_batches_faulty = !is_server_faulty};
 }
 
 }  // namespace neurocut::training

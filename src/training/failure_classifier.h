@@ -9,7 +9,7 @@
 
 namespace neurocut::training {
 
-// Decides whether a failed attempt is the fault of its suspects or of the step's batches. Removing
+// Decides whether a failed attempt is the fault of its servers or of the step's batches. Removing
 // servers cannot help with a batch that fails on all of them.
 //
 // A batch that hangs or crashes its servers causes no error message. So a stall counts against the
@@ -22,7 +22,7 @@ namespace neurocut::training {
 class FailureClassifier {
  public:
   struct Diagnosis {
-    bool are_suspects_faulty = false;
+    bool are_servers_faulty = false;
     bool are_batches_faulty = false;
     bool defers_batches = false;  // They keep failing for other causes, so other batches go first.
   };
@@ -31,7 +31,7 @@ class FailureClassifier {
   explicit FailureClassifier(const dataflow::FailureDetector& environment)
       : environment_(environment) {}
 
-  // `view` may still contain the suspects.
+  // `view` may still contain the failed servers.
   Diagnosis ClassifyFailure(const AttemptFailure& failure, const runtime::ServerSet& view);
   // Called between steps, while `view` covers every partition. Returns false during a control
   // interval.
@@ -57,7 +57,7 @@ class FailureClassifier {
     TimePoint start_time;
     Duration attempt_duration_sum{};
     uint32_t count = 0;
-    uint32_t unattributed_count = 0;    // Without a suspect, while every server answered.
+    uint32_t unattributed_count = 0;    // With no failed or unresponsive server.
     runtime::ServerSet failed_servers;  // Since their group last failed as a whole.
     std::map<PartitionId, uint32_t> group_failure_counts;
     // For each server that was the last of its group to fail, its last report before that.

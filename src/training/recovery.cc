@@ -9,19 +9,19 @@
 
 namespace neurocut::training {
 
-void Recovery::UpdateSuspicions() {
+void Recovery::UpdateUnverifiedSteps() {
   if (!is_active()) {
-    for (const auto& [server, id] : std::exchange(replayed_suspicions_, {})) {
-      resolved_suspicions_[server] = id;
-      if (open_suspicions_.at(server) == id) open_suspicions_.erase(server);
+    for (const auto& [server, id] : std::exchange(replayed_steps_ids_, {})) {
+      verified_steps_ids_[server] = id;
+      if (unverified_steps_ids_.at(server) == id) unverified_steps_ids_.erase(server);
     }
   }
   const runtime::Topology& topology = environment_.topology();
   for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
-    const uint64_t id = status == nullptr ? 0 : status->scrub().suspicion_id();
-    if (id == 0 || id == resolved_suspicions_[server]) continue;
-    if (std::exchange(open_suspicions_[server], id) == id) continue;
+    const uint64_t id = status == nullptr ? 0 : status->scrub().unverified_steps_id();
+    if (id == 0 || id == verified_steps_ids_[server]) continue;
+    if (std::exchange(unverified_steps_ids_[server], id) == id) continue;
     environment_.Log(runtime::Severity::kWarning,
                      fmt::format("{} has trained with corrupt memory, so the log must be replayed",
                                  topology.GetName(server)));
@@ -29,11 +29,11 @@ void Recovery::UpdateSuspicions() {
 }
 
 bool Recovery::Supervise(const wire::Record& head) {
-  UpdateSuspicions();
+  UpdateUnverifiedSteps();
   const std::vector<PartitionId> uncovered = replicas_.ListUncoveredPartitions();
   if (uncovered.empty()) {
     detail_.clear();
-    if (!is_active() && !open_suspicions_.empty()) return StartRestore(head);
+    if (!is_active() && !unverified_steps_ids_.empty()) return StartRestore(head);
     if (is_restoring_) FinishRestoreIfReady(head);
     return false;
   }
@@ -127,7 +127,7 @@ bool Recovery::StartRestore(const wire::Record& head) {
     partitions[index] = PartitionId(index);
   std::array checkpoints = {head.checkpoint(), head.previous_checkpoint()};
   // Only the fallback is known to precede the steps that corrupt memory has affected.
-  if (!open_suspicions_.empty()) std::ranges::reverse(checkpoints);
+  if (!unverified_steps_ids_.empty()) std::ranges::reverse(checkpoints);
   for (const wire::Checkpoint& checkpoint : checkpoints) {
     const wire::Record* record = log_.FindRecord(Version(checkpoint.version()));
     if (record == nullptr) {
@@ -142,7 +142,7 @@ bool Recovery::StartRestore(const wire::Record& head) {
       diverged_version_.reset();
     }
     checkpoint_ = checkpoint;
-    replayed_suspicions_ = open_suspicions_;
+    replayed_steps_ids_ = unverified_steps_ids_;
     wire::Record position = *record;
     *position.mutable_state() = checkpoint.state();
     ResetPosition(std::move(position), {});
@@ -198,8 +198,8 @@ void Recovery::FinishRestoreIfReady(const wire::Record& head) {
 }
 
 void Recovery::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
-  if (const auto found = resolved_suspicions_.find(server); found != resolved_suspicions_.end()) {
-    desired_state.mutable_scrub()->set_resolved_suspicion_id(found->second);
+  if (const auto found = verified_steps_ids_.find(server); found != verified_steps_ids_.end()) {
+    desired_state.mutable_scrub()->set_verified_steps_id(found->second);
   }
   if (!is_restoring_) return;
   desired_state.mutable_sync()->set_is_restoring(true);

@@ -77,7 +77,7 @@ class Recovery {
 
  private:
   void ResetPosition(wire::Record position, const runtime::ServerSet& view);
-  void UpdateSuspicions();
+  void UpdateUnverifiedSteps();
   bool IsStateLost(const std::vector<PartitionId>& partitions);
   // Whether waiting may bring `server` into the view, or make it a source of the state.
   bool MaySupplyState(NodeId server) const;
@@ -104,11 +104,11 @@ class Recovery {
   std::map<uint64_t, model::Digest> replayed_digests_;  // By the version of the step.
   // The batches that the replay has rejected, with the versions of their steps as last_version.
   std::vector<LoggedBatch> omitted_batches_;
-  // The servers' ServerStatus.suspicion_id: those that need a replay, those of them that the
-  // present replay started with, and those that a replay has resolved.
-  std::map<NodeId, uint64_t> open_suspicions_;
-  std::map<NodeId, uint64_t> replayed_suspicions_;
-  std::map<NodeId, uint64_t> resolved_suspicions_;
+  // The servers' ScrubStatus.unverified_steps_id: those that need a replay, those of them that
+  // the present replay started with, and those that a replay has verified.
+  std::map<NodeId, uint64_t> unverified_steps_ids_;
+  std::map<NodeId, uint64_t> replayed_steps_ids_;
+  std::map<NodeId, uint64_t> verified_steps_ids_;
   bool is_rolling_back_ = false;
   bool is_restoring_ = false;
   std::optional<TimePoint> covered_time_;  // Since when the restore has had enough servers.

@@ -9,8 +9,8 @@ namespace {
 constexpr int kChecksPerPauseTimeout = 8;
 // Keeps the pings from taking much of the coordinator's network interface.
 constexpr Duration kPingDelayPerServer = 2ms;
-// More suspects than this have a common cause, which is not a single link.
-constexpr size_t kMaxIndependentSuspectCount = 4;
+// More unresponsive servers than this have a common cause, which is not a single link.
+constexpr size_t kMaxIndependentUnresponsiveCount = 4;
 constexpr size_t kSecondObserverCount = 2;
 constexpr const char* kStragglerReason = "it is much slower than the others";
 
@@ -59,32 +59,32 @@ std::vector<NodeId> StallDetector::PingServers(std::span<const NodeId> awaited_s
                                                  std::ssize(awaited_servers) * kPingDelayPerServer);
   for (const NodeId server : awaited_servers) detector_.Await(server, ping_delay);
   const std::vector<NodeId> participants = participants_.ListServers();
-  std::vector<NodeId> suspects;
+  std::vector<NodeId> unresponsive_servers;
   for (const NodeId server : participants) {
     if (detector_.GetSilence(server)) detector_.Await(server);
-    if (!detector_.IsSuspect(server)) continue;
-    suspects.push_back(server);
-    silences_[server].suspect_time = detector_.GetTime();
+    if (!detector_.IsUnresponsive(server)) continue;
+    unresponsive_servers.push_back(server);
+    silences_[server].unresponsive_time = detector_.GetTime();
   }
   // Finding the servers of a failed zone one attempt after another would take too long.
-  if (suspects.size() > 1 && !std::exchange(has_pinged_all_, true)) {
+  if (unresponsive_servers.size() > 1 && !std::exchange(has_pinged_all_, true)) {
     for (const NodeId server : participants) detector_.Await(server, 0ms);
   }
-  return suspects;
+  return unresponsive_servers;
 }
 
-void StallDetector::RequestSecondObservers(std::span<const NodeId> suspects) {
+void StallDetector::RequestSecondObservers(std::span<const NodeId> unresponsive_servers) {
   const runtime::Topology& topology = detector_.topology();
-  for (const NodeId suspect : suspects) {
-    if (queried_suspects_.Contains(suspect)) continue;
-    queried_suspects_.Insert(suspect);
+  for (const NodeId server : unresponsive_servers) {
+    if (queried_servers_.Contains(server)) continue;
+    queried_servers_.Insert(server);
     std::vector<NodeId> members =
-        participants_.ListGroupMembers(topology, topology.GetPartition(suspect));
+        participants_.ListGroupMembers(topology, topology.GetPartition(server));
     for (const NodeId member : members) detector_.Await(member, 0ms);  // For HasResponsiveStandby.
-    std::erase(members, suspect);
+    std::erase(members, server);
     wire::Envelope message;
     *message.mutable_attempt_query()->mutable_attempt() = plan_.id;
-    message.mutable_attempt_query()->set_suspect(suspect.value());
+    message.mutable_attempt_query()->set_unresponsive_server(server.value());
     // The last members are trainers, which have open links to their whole group.
     detector_.Multicast(std::span(members).last(std::min(members.size(), kSecondObserverCount)),
                         message);
@@ -100,28 +100,30 @@ bool StallDetector::HasResponsiveStandby(NodeId server) const {
       });
 }
 
-std::optional<AttemptFailure> StallDetector::FindSilentServers(std::vector<NodeId> suspects) {
+std::optional<AttemptFailure> StallDetector::FindSilentServers(
+    std::vector<NodeId> unresponsive_servers) {
   const runtime::Tuning& tuning = detector_.tuning();
   const TimePoint now = detector_.GetTime();
-  const size_t last_count = std::exchange(suspect_count_, suspects.size());
+  const size_t last_count = std::exchange(unresponsive_count_, unresponsive_servers.size());
   // While many late replies keep arriving, the delay was this controller's or the network's.
-  if (last_count > std::max(suspect_count_, kMaxIndependentSuspectCount)) {
-    suspect_decrease_time_ = now;
+  if (last_count > std::max(unresponsive_count_, kMaxIndependentUnresponsiveCount)) {
+    unresponsive_decrease_time_ = now;
   }
-  if (now < suspect_decrease_time_ + tuning.pause_timeout / 2) return std::nullopt;
-  const bool has_common_cause = suspects.size() > kMaxIndependentSuspectCount;
-  if (!has_common_cause) RequestSecondObservers(suspects);
+  if (now < unresponsive_decrease_time_ + tuning.pause_timeout / 2) return std::nullopt;
+  const bool has_common_cause = unresponsive_servers.size() > kMaxIndependentUnresponsiveCount;
+  if (!has_common_cause) RequestSecondObservers(unresponsive_servers);
   runtime::ServerSet reported_servers;
   for (const Link& link : std::views::keys(reports_)) reported_servers.Insert(link.second);
-  std::erase_if(suspects, [&](NodeId server) {
+  std::erase_if(unresponsive_servers, [&](NodeId server) {
     const Duration timeout = has_common_cause || reported_servers.Contains(server)
                                  ? tuning.pause_timeout
                                  : tuning.link_timeout;
     return detector_.GetSilence(server) < plan_.timeout_scale * timeout ||
            !HasResponsiveStandby(server);
   });
-  if (suspects.empty()) return std::nullopt;
-  return AttemptFailure{.suspects = std::move(suspects), .reason = "no answer to a ping"};
+  if (unresponsive_servers.empty()) return std::nullopt;
+  return AttemptFailure{.failed_servers = std::move(unresponsive_servers),
+                        .reason = "no answer to a ping"};
 }
 
 std::optional<AttemptFailure> StallDetector::FindReportedServer() {
@@ -146,24 +148,24 @@ std::optional<AttemptFailure> StallDetector::FindReportedServer() {
       continue;
     }
     const auto [reporter, peer] = link;
-    AttemptFailure failure{.suspects = {peer}, .reason = kStragglerReason};
+    AttemptFailure failure{.failed_servers = {peer}, .reason = kStragglerReason};
     if (report.kind == wire::StallReport::UNREACHABLE && participants_.Contains(peer)) {
-      if (detector_.IsSuspect(peer)) continue;  // The fault is not the link's.
-      const NodeId suspect = std::ranges::max(peer, reporter, {}, [&](NodeId server) {
+      if (detector_.IsUnresponsive(peer)) continue;  // The fault is not the link's.
+      const NodeId failed_end = std::ranges::max(peer, reporter, {}, [&](NodeId server) {
         return std::pair(HasResponsiveStandby(server), get_link_failures(server));
       });
       // It is a standby for the other end once it answers the ping that a report has just caused.
-      if (get_link_failures(suspect) < get_link_failures(suspect == peer ? reporter : peer) &&
-          detector_.GetSilence(suspect) && !detector_.IsSuspect(suspect)) {
+      if (get_link_failures(failed_end) < get_link_failures(failed_end == peer ? reporter : peer) &&
+          detector_.GetSilence(failed_end) && !detector_.IsUnresponsive(failed_end)) {
         continue;
       }
       failure = {AttemptFailure::Cause::kBrokenLink,
-                 {suspect},
+                 {failed_end},
                  "a link between servers does not work",
                  {reporter, peer}};
     }
-    if (!HasResponsiveStandby(failure.suspects.front())) {
-      failure.suspects.clear();
+    if (!HasResponsiveStandby(failure.failed_servers.front())) {
+      failure.failed_servers.clear();
       if (report.kind == wire::StallReport::OVERDUE) failure.reason = "a message was lost or late";
     }
     report.kind = wire::StallReport::SILENT;
@@ -189,13 +191,14 @@ bool StallDetector::AddSilence(NodeId server, bool is_late, Silences& silences) 
 std::optional<AttemptFailure> StallDetector::FindSlowServer() {
   const Duration link_timeout = detector_.tuning().link_timeout;
   std::erase_if(silences_, [&](const auto& entry) {
-    return suspect_count_ > kMaxIndependentSuspectCount || !participants_.Contains(entry.first) ||
-           detector_.GetTime() > entry.second.suspect_time + link_timeout;
+    return unresponsive_count_ > kMaxIndependentUnresponsiveCount ||
+           !participants_.Contains(entry.first) ||
+           detector_.GetTime() > entry.second.unresponsive_time + link_timeout;
   });
   for (auto& [server, silences] : silences_) {
     detector_.Await(server);
-    if (AddSilence(server, detector_.IsSuspect(server), silences)) {
-      return AttemptFailure{.suspects = {server}, .reason = kStragglerReason};
+    if (AddSilence(server, detector_.IsUnresponsive(server), silences)) {
+      return AttemptFailure{.failed_servers = {server}, .reason = kStragglerReason};
     }
   }
   return std::nullopt;
@@ -215,7 +218,7 @@ std::optional<AttemptFailure> StallDetector::CheckLastAwaitedServer(NodeId serve
                           [&](NodeId member) { return member != server && is_late(member); })) {
     short_silences_.erase(server);
   } else if (AddSilence(server, is_late(server), short_silences_[server])) {
-    return AttemptFailure{.suspects = {server}, .reason = kStragglerReason};
+    return AttemptFailure{.failed_servers = {server}, .reason = kStragglerReason};
   }
   for (const NodeId member : members) detector_.Await(member, 0ms);
   return std::nullopt;

@@ -14,7 +14,7 @@ namespace neurocut::training {
 // coordinator waits for routers and leaders, and those report the peers that they wait for.
 //
 // One observer cannot tell a paused server from a stalled link, and so must wait for the longer
-// link timeout. A server that is silent for two observers is suspected after the pause timeout.
+// link timeout. A server that is silent for two observers has failed after the pause timeout.
 class StallDetector {
  public:
   // The arguments must outlive this object.
@@ -47,18 +47,18 @@ class StallDetector {
     bool is_queried = false;
     std::optional<TimePoint> idle_time;  // When the server said that it owes nothing.
   };
-  // The times for which one server has been a suspect, in close succession.
+  // The times for which one server has been unresponsive, in close succession.
   struct Silences {
     Duration current{};
     Duration past_sum{};
-    TimePoint suspect_time;  // The last time at which it was one.
+    TimePoint unresponsive_time;  // The last time at which it was.
   };
 
-  // Returns the participants that are suspects.
+  // Returns the participants that are unresponsive.
   std::vector<NodeId> PingServers(std::span<const NodeId> awaited_servers);
-  void RequestSecondObservers(std::span<const NodeId> suspects);
+  void RequestSecondObservers(std::span<const NodeId> unresponsive_servers);
   bool HasResponsiveStandby(NodeId server) const;
-  std::optional<AttemptFailure> FindSilentServers(std::vector<NodeId> suspects);
+  std::optional<AttemptFailure> FindSilentServers(std::vector<NodeId> unresponsive_servers);
   std::optional<AttemptFailure> FindReportedServer();
   // Returns whether `silences` now show a straggler.
   bool AddSilence(NodeId server, bool is_late, Silences& silences) const;
@@ -77,10 +77,10 @@ class StallDetector {
   std::map<NodeId, Silences> short_silences_;  // See CheckLastAwaitedServer.
   TimePoint progress_time_ = kDistantPast;
   TimePoint computation_end_time_ = kDistantPast;  // No server is overdue until then.
-  runtime::ServerSet queried_suspects_;
+  runtime::ServerSet queried_servers_;
   bool has_pinged_all_ = false;
-  size_t suspect_count_ = 0;
-  TimePoint suspect_decrease_time_ = kDistantPast;
+  size_t unresponsive_count_ = 0;
+  TimePoint unresponsive_decrease_time_ = kDistantPast;
 };
 
 }  // namespace neurocut::training

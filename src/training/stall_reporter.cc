@@ -10,7 +10,7 @@ void StallReporter::ObserveAttempt(const wire::AttemptId& attempt, NodeId coordi
   if (attempt != attempt_) {
     report_times_.clear();
     reported_peers_ = {};
-    suspects_.clear();
+    unresponsive_servers_.clear();
   }
   attempt_ = attempt;
   coordinator_ = coordinator;
@@ -26,7 +26,7 @@ TimePoint StallReporter::AwaitPeer(NodeId peer, TimePoint due_time, Duration tim
   // The link was already silent for the ping delay before the first ping.
   if (detector_.GetSilence(peer) >= timeout_scale_ * tuning.link_timeout - tuning.ping_delay) {
     SendReport(wire::StallReport::UNREACHABLE, peer);
-  } else if (detector_.IsSuspect(peer)) {
+  } else if (detector_.IsUnresponsive(peer)) {
     SendReport(wire::StallReport::SILENT, peer);
   } else if (now >= overdue_time) {
     SendReport(wire::StallReport::OVERDUE, peer);
@@ -52,21 +52,21 @@ void StallReporter::HandleQuery(NodeId coordinator, const wire::AttemptQuery& qu
                                 bool owes_report) {
   ObserveAttempt(query.attempt(), coordinator, timeout_scale_);
   if (query.attempt() != attempt_) return;
-  if (!query.has_suspect()) {
+  if (!query.has_unresponsive_server()) {
     if (!owes_report) SendReport(wire::StallReport::IDLE, detector_.self());
-  } else if (query.suspect() < detector_.topology().server_count()) {
-    detector_.Await(suspects_.emplace_back(query.suspect()), 0ms);
+  } else if (query.unresponsive_server() < detector_.topology().server_count()) {
+    detector_.Await(unresponsive_servers_.emplace_back(query.unresponsive_server()), 0ms);
   }
 }
 
 TimePoint StallReporter::Advance() {
-  std::erase_if(suspects_, [this](NodeId suspect) {
-    return !detector_.GetSilence(suspect) || detector_.IsUnreachable(suspect);
+  std::erase_if(unresponsive_servers_, [this](NodeId server) {
+    return !detector_.GetSilence(server) || detector_.IsUnreachable(server);
   });
   TimePoint next_time = kDistantFuture;
-  for (const NodeId suspect : suspects_) {
-    next_time = std::min(next_time, detector_.Await(suspect));
-    if (detector_.IsSuspect(suspect)) SendReport(wire::StallReport::SILENT, suspect);
+  for (const NodeId server : unresponsive_servers_) {
+    next_time = std::min(next_time, detector_.Await(server));
+    if (detector_.IsUnresponsive(server)) SendReport(wire::StallReport::SILENT, server);
   }
   return next_time;
 }

@@ -41,7 +41,7 @@ class StallReporter {
   uint32_t timeout_scale_ = 1;
   std::map<std::pair<NodeId, wire::StallReport::Kind>, TimePoint> report_times_;
   runtime::ServerSet reported_peers_;
-  std::vector<NodeId> suspects_;  // The coordinator asked about these, and they have not answered.
+  std::vector<NodeId> unresponsive_servers_;  // Those that the coordinator has asked about.
 };
 
 }  // namespace neurocut::training

@@ -30,7 +30,7 @@ class FailureClassifierTest : public testing::Test {
 
   void ExpectToleratedCrashes() {
     for (uint64_t incarnation = 1; incarnation <= 6; ++incarnation) {
-      const auto diagnosis = FailAttempt({.suspects = {NodeId(0)}}, incarnation);
+      const auto diagnosis = FailAttempt({.failed_servers = {NodeId(0)}}, incarnation);
       EXPECT_FALSE(diagnosis.are_batches_faulty);
       EXPECT_EQ(diagnosis.defers_batches, incarnation == 6);
     }
@@ -55,7 +55,7 @@ TEST_F(FailureClassifierTest, BrokenLinkRestartsTheCountOfStalls) {
 }
 
 TEST_F(FailureClassifierTest, PausesOfOneProcessOnlyDeferTheBatches) {
-  const AttemptFailure failure{.suspects = {NodeId(0)}};
+  const AttemptFailure failure{.failed_servers = {NodeId(0)}};
   ExpectToleratedFailures(failure);
   const FailureClassifier::Diagnosis diagnosis = FailAttempt(failure);
   EXPECT_FALSE(diagnosis.are_batches_faulty);
@@ -73,7 +73,7 @@ TEST_F(FailureClassifierTest, CrashesCountAgainstTheBatches) {
   EXPECT_TRUE(classifier_.DecideBatchStart(view_));
   // The deferral has put other batches first, and the earlier stalls do not count against them.
   for (uint64_t incarnation = 8; incarnation <= 13; ++incarnation) {
-    EXPECT_EQ(FailAttempt({.suspects = {NodeId(0)}}, incarnation).are_batches_faulty,
+    EXPECT_EQ(FailAttempt({.failed_servers = {NodeId(0)}}, incarnation).are_batches_faulty,
               incarnation == 13);
     EXPECT_TRUE(classifier_.DecideBatchStart(view_));
   }
@@ -95,12 +95,12 @@ TEST_F(FailureClassifierTest, CrashesThatContinueWithoutBatchesOnlyDeferThem) {
   }
   EXPECT_TRUE(classifier_.DecideBatchStart(view_));
   // Other batches are now first in the queue, and the earlier stalls do not count against them.
-  const auto diagnosis = FailAttempt({.suspects = {NodeId(0)}}, /*incarnation=*/9);
+  const auto diagnosis = FailAttempt({.failed_servers = {NodeId(0)}}, /*incarnation=*/9);
   EXPECT_FALSE(diagnosis.are_batches_faulty);
   EXPECT_FALSE(diagnosis.defers_batches);
 }
 
-// The new process answers every ping, so the failures have no suspect.
+// The new process answers every ping, so the failures name no server.
 TEST_F(FailureClassifierTest, QuickRestartsOfOneReplicaDoNotCount) {
   view_.Insert(base_.topology().GetServer(PartitionId(0), 1));
   for (uint64_t incarnation = 1; incarnation <= 12; ++incarnation) {

@@ -27,7 +27,8 @@ class StallDetectorTest : public testing::Test {
       for (const auto& [receiver, message] : base_.TakeMessages()) {
         if (silent_servers_.contains(receiver.value())) continue;
         failures_.ConsumeMessage(receiver, {});
-        if (message.attempt_query().has_suspect()) second_observers_.insert(receiver.value());
+        if (message.attempt_query().has_unresponsive_server())
+          second_observers_.insert(receiver.value());
       }
       for (const auto& [reporter, peer, kind] : reports_) {
         Report report;
@@ -41,11 +42,11 @@ class StallDetectorTest : public testing::Test {
     return std::nullopt;
   }
 
-  std::set<uint32_t> ListSuspectsWithin(Duration duration) {
+  std::set<uint32_t> ListFailedServersWithin(Duration duration) {
     const AttemptFailure failure = RunFor(duration).value();
-    std::set<uint32_t> suspects;
-    for (const NodeId server : failure.suspects) suspects.insert(server.value());
-    return suspects;
+    std::set<uint32_t> failed_servers;
+    for (const NodeId server : failure.failed_servers) failed_servers.insert(server.value());
+    return failed_servers;
   }
 
   FakeEnvironment base_{{.groups = {8, 5}}, NodeId(40)};
@@ -64,7 +65,7 @@ TEST_F(StallDetectorTest, OneObserverWaitsForTheLinkTimeoutAndAsksForOthers) {
   silent_servers_ = {0};
   EXPECT_FALSE(RunFor(tuning_.link_timeout));
   EXPECT_EQ(second_observers_, (std::set{24U, 32U}));
-  EXPECT_EQ(ListSuspectsWithin(2 * tuning_.ping_delay), silent_servers_);
+  EXPECT_EQ(ListFailedServersWithin(2 * tuning_.ping_delay), silent_servers_);
 }
 
 TEST_F(StallDetectorTest, TwoObserversWaitForThePauseTimeoutTimesItsScale) {
@@ -72,7 +73,7 @@ TEST_F(StallDetectorTest, TwoObserversWaitForThePauseTimeoutTimesItsScale) {
   silent_servers_ = {3};
   reports_ = {{0, 3, Report::SILENT}};
   EXPECT_FALSE(RunFor(2 * tuning_.pause_timeout));
-  EXPECT_EQ(ListSuspectsWithin(tuning_.pause_timeout / 4), silent_servers_);
+  EXPECT_EQ(ListFailedServersWithin(tuning_.pause_timeout / 4), silent_servers_);
 }
 
 TEST_F(StallDetectorTest, SeveralSilentServersLeadToAllOthers) {
@@ -80,14 +81,14 @@ TEST_F(StallDetectorTest, SeveralSilentServersLeadToAllOthers) {
   reports_ = {{0, 1, Report::SILENT}, {0, 2, Report::SILENT}};
   const TimePoint deadline = base_.GetTime() + 2 * tuning_.pause_timeout;
   for (std::set<uint32_t> remaining = silent_servers_; !remaining.empty();) {
-    for (const uint32_t server : ListSuspectsWithin(deadline - base_.GetTime())) {
+    for (const uint32_t server : ListFailedServersWithin(deadline - base_.GetTime())) {
       ASSERT_EQ(remaining.erase(server), 1);
       plan_.view.Erase(NodeId(server));
     }
   }
 }
 
-TEST_F(StallDetectorTest, NoServerIsSuspectedWhileLateAnswersKeepArriving) {
+TEST_F(StallDetectorTest, NoServerFailsWhileLateAnswersKeepArriving) {
   for (uint32_t server = 0; server < 40; ++server) {
     silent_servers_.insert(server);
     failures_.Await(NodeId(server), 0ms);
@@ -98,10 +99,10 @@ TEST_F(StallDetectorTest, NoServerIsSuspectedWhileLateAnswersKeepArriving) {
     failures_.ConsumeMessage(NodeId(server), {});
     EXPECT_FALSE(RunFor(tuning_.pause_timeout / 4));
   }
-  EXPECT_EQ(ListSuspectsWithin(tuning_.pause_timeout), silent_servers_);
+  EXPECT_EQ(ListFailedServersWithin(tuning_.pause_timeout), silent_servers_);
 }
 
-TEST_F(StallDetectorTest, LastServerOfAGroupIsNeverSuspected) {
+TEST_F(StallDetectorTest, LastServerOfAGroupNeverFails) {
   for (const uint32_t server : {8, 16, 24, 32}) plan_.view.Erase(NodeId(server));
   silent_servers_ = {0};
   EXPECT_FALSE(RunFor(5s));
@@ -113,7 +114,7 @@ TEST_F(StallDetectorTest, OverdueServerIsAStragglerOnlyOnceResultsStop) {
     detector_.ObserveProgress(NodeId(1));
     EXPECT_FALSE(RunFor(tuning_.pause_timeout / 2));
   }
-  EXPECT_EQ(ListSuspectsWithin(tuning_.pause_timeout), std::set{3U});
+  EXPECT_EQ(ListFailedServersWithin(tuning_.pause_timeout), std::set{3U});
 }
 
 TEST_F(StallDetectorTest, LateAnswersAddUpToAStragglerOnlyForOneServer) {
@@ -127,7 +128,7 @@ TEST_F(StallDetectorTest, LateAnswersAddUpToAStragglerOnlyForOneServer) {
     return failure ? failure : RunFor(tuning_.ping_delay);
   };
   for (const uint32_t server : {1, 2, 3}) EXPECT_FALSE(delay_answer(server));
-  EXPECT_EQ(delay_answer(3).value().suspects, std::vector{NodeId(3)});
+  EXPECT_EQ(delay_answer(3).value().failed_servers, std::vector{NodeId(3)});
 }
 
 TEST_F(StallDetectorTest, ShortSilencesOfTheLastAwaitedServerCountUnlessItsGroupSharesThem) {
@@ -141,20 +142,20 @@ TEST_F(StallDetectorTest, ShortSilencesOfTheLastAwaitedServerCountUnlessItsGroup
     return std::nullopt;
   };
   for (int count = 0; count < 5; ++count) EXPECT_FALSE(delay_answers({0, 8}));
-  EXPECT_EQ(delay_answers({0}).value().suspects, std::vector{NodeId(0)});
+  EXPECT_EQ(delay_answers({0}).value().failed_servers, std::vector{NodeId(0)});
 }
 
-TEST_F(StallDetectorTest, ServerWithTheMostBrokenLinksIsTheSuspect) {
+TEST_F(StallDetectorTest, ServerWithTheMostBrokenLinksFails) {
   reports_ = {{5, 1, Report::UNREACHABLE}, {5, 2, Report::UNREACHABLE}};
   const AttemptFailure failure = RunFor(1ms).value();
   EXPECT_EQ(failure.cause, AttemptFailure::Cause::kBrokenLink);
-  EXPECT_EQ(failure.suspects, std::vector{NodeId(5)});
+  EXPECT_EQ(failure.failed_servers, std::vector{NodeId(5)});
 }
 
-TEST_F(StallDetectorTest, IdleRouterMeansALostMessageAndNoSuspect) {
+TEST_F(StallDetectorTest, IdleRouterMeansALostMessageAndNoFailedServer) {
   reports_ = {{0, 0, Report::IDLE}};
   EXPECT_FALSE(RunFor(tuning_.link_timeout));
-  EXPECT_TRUE(ListSuspectsWithin(tuning_.pause_timeout).empty());
+  EXPECT_TRUE(ListFailedServersWithin(tuning_.pause_timeout).empty());
 }
 
 }  // namespace

@@ -65,10 +65,10 @@ TEST_F(StallReporterTest, SilentPeerIsReportedBeforeItsDueTimeAndThenAsUnreachab
   EXPECT_FALSE(reporter_.IsReported(kPeer));
 }
 
-TEST_F(StallReporterTest, SecondObserverConfirmsOnlyASilentSuspect) {
+TEST_F(StallReporterTest, SecondObserverConfirmsOnlyASilentServer) {
   wire::AttemptQuery query;
   *query.mutable_attempt() = MakeAttemptId(2);
-  query.set_suspect(kPeer.value());
+  query.set_unresponsive_server(kPeer.value());
   reporter_.HandleQuery(kCoordinator, query, /*owes_report=*/false);
   EXPECT_THAT(RunFor(tuning_.link_timeout), IsEmpty());
   answers_pings_ = false;
