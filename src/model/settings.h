@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "model/arithmetic.h"
 #include "model/defaults_version.h"
+#include "model/guard_settings.h"
 
 namespace neurocut::model {
 
@@ -104,6 +105,7 @@ struct ModelSettings {
   bool has_base_rate_bias = false;
   // Selected the defaults of the settings above, and is itself no part of the fingerprint.
   uint32_t defaults_version = kLatestDefaultsVersion;
+  GuardSettings guards;
 
   uint32_t input_count() const { return layers.front().end; }
   uint32_t connected_input_count() const {

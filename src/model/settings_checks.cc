@@ -41,6 +41,7 @@ Status ValidateSettings(const ModelSettings& settings) {
   if (settings.features) {
     RETURN_IF_ERROR(ValidateFeatureSettings(*settings.features, settings.input_count()));
   }
+  RETURN_IF_ERROR(ValidateGuardSettings(settings));
   NeuronId begin = 0;
   for (size_t index = 0; index < settings.layers.size(); ++index) {
     const LayerSettings& layer = settings.layers[index];
@@ -102,6 +103,7 @@ uint64_t HashSettings(const ModelSettings& settings) {
     AppendValue(bytes, settings.layers.front().square_sum_decay);
   }
   if (settings.has_relative_regulation) bytes += "relative_regulation";
+  bytes += FormatGuardSettings(settings.guards);
   return HashBytes(bytes);
 }
 

@@ -103,6 +103,7 @@ void ReadUpdateRules(TomlReader& reader, NetworkKind kind, ModelSettings& settin
 
 uint32_t ReadCommonSettings(TomlReader& reader, NetworkKind kind, ModelSettings& settings) {
   settings.features = ReadFeatureSettings(reader, settings.defaults_version);
+  settings.guards = ReadGuardSettings(reader);
   const uint32_t inputs_per_row =
       reader.ReadInteger("network.inputs_per_row", 1, kMaxInputsPerRow)
           .value_or(settings.features

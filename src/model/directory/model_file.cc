@@ -244,7 +244,7 @@ std::string FormatModelFile(const ModelFile& model) {
     text += fmt::format("applied_batches_hash = {}\n",
                         FormatDigest(*settings.initial_applied_batch_table_hash));
   }
-  text += FormatTraining(settings);
+  text += FormatTraining(settings) + FormatGuardSettings(settings.guards);
   if (!model.contents) return text;
   text += FormatContents(*model.contents, settings);
   // Only an export has a digest. Users complete an imported model.toml, and a cluster's copy is

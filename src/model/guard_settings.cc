@@ -1,0 +1,80 @@
+#include "model/guard_settings.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "model/settings.h"
+#include "model/toml_reader.h"
+#include "model/toml_string.h"
+
+namespace neurocut::model {
+namespace {
+
+// Checks that `names` is a subset of `known_names`, without repeats.
+Status ValidateNames(std::string_view key, const std::vector<std::string>& names,
+                     const absl::flat_hash_set<std::string>& known_names, std::string_view kind) {
+  absl::flat_hash_set<std::string> used_names;
+  for (const std::string& name : names) {
+    if (!known_names.contains(name)) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "{} names \"{}\", which is no {}; remove that entry", key, name, kind);
+    }
+    if (!used_names.insert(name).second) {
+      return MakeError(StatusCode::kInvalidArgument, "{} names \"{}\" twice", key, name);
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+GuardSettings ReadGuardSettings(TomlReader& reader) {
+  GuardSettings guards;
+  for (const bool label : {false, true}) {
+    guards.run_limits[label] =
+        reader
+            .ReadInteger(fmt::format("guards.max_{}_run", kLabelNames[label]), 0, kMaxLabelRunLimit)
+            .value_or(0);
+  }
+  guards.required_fields =
+      reader.ReadStrings("guards.required_fields").value_or(std::vector<std::string>());
+  guards.suspended_fields =
+      reader.ReadStrings("guards.suspended_fields").value_or(std::vector<std::string>());
+  guards.initial_run.label = reader.ReadInteger("guards.run_label", 0, 1).value_or(0) != 0;
+  guards.initial_run.row_count =
+      reader.ReadInteger("guards.run_rows", 0, kMaxLabelRunLimit).value_or(0);
+  return guards;
+}
+
+Status ValidateGuardSettings(const ModelSettings& settings) {
+  const GuardSettings& guards = settings.guards;
+  absl::flat_hash_set<std::string> field_names;
+  if (const auto& features = settings.features) {
+    field_names.insert(features->categorical.begin(), features->categorical.end());
+    field_names.insert(features->numeric.begin(), features->numeric.end());
+  }
+  RETURN_IF_ERROR(
+      ValidateNames("guards.required_fields", guards.required_fields, field_names, "field"));
+  return ValidateNames("guards.suspended_fields", guards.suspended_fields,
+                       {guards.required_fields.begin(), guards.required_fields.end()},
+                       "required field");
+}
+
+std::string FormatGuardSettings(const GuardSettings& guards) {
+  std::string text;
+  for (const bool label : {false, true}) {
+    if (guards.run_limits[label] == 0) continue;
+    text += fmt::format("max_{}_run = {}\n", kLabelNames[label], guards.run_limits[label]);
+  }
+  for (const auto& [key, names] : {std::pair("required_fields", &guards.required_fields),
+                                   std::pair("suspended_fields", &guards.suspended_fields)}) {
+    if (names->empty()) continue;
+    text += fmt::format("{} = {}\n", key, FormatTomlArray(*names, QuoteTomlString));
+  }
+  if (guards.initial_run.row_count != 0) {
+    text += fmt::format("run_label = {:d}\nrun_rows = {}\n", guards.initial_run.label,
+                        guards.initial_run.row_count);
+  }
+  return text.empty() ? text : "\n[guards]\n" + text;
+}
+
+}  // namespace neurocut::model

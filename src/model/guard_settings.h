@@ -1,0 +1,36 @@
+// The [guards] table of a model file: which requests a cluster refuses because they would give
+// wrong scores. See docs/guards.md.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "model/label_run.h"
+
+namespace neurocut::model {
+
+class TomlReader;
+struct ModelSettings;
+
+// The default refuses nothing.
+struct GuardSettings {
+  LabelRunLimits run_limits{};
+  // A scored transaction must have a value for each of these fields.
+  std::vector<std::string> required_fields;
+  // An export sets these two: the required fields whose requirement an admin has suspended, and
+  // the run at the exported version.
+  std::vector<std::string> suspended_fields;
+  LabelRun initial_run;
+
+  bool operator==(const GuardSettings&) const = default;
+};
+
+// Errors are reported by reader.Finish().
+GuardSettings ReadGuardSettings(TomlReader& reader);
+// Fails with kInvalidArgument for a field name that is unknown or repeated.
+Status ValidateGuardSettings(const ModelSettings& settings);
+// Returns the table with its header and a leading blank line, or an empty string for the default.
+std::string FormatGuardSettings(const GuardSettings& guards);
+
+}  // namespace neurocut::model
