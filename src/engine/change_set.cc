@@ -7,17 +7,15 @@
 namespace neurocut::engine {
 namespace {
 
-// The exclusive or of the bytes.
-uint8_t ComputeChecksum(Change change) {
-  uint32_t bits = change.index ^ std::bit_cast<uint32_t>(change.value);
-  bits ^= bits >> 16;
-  return bits ^ bits >> 8;
+WordChecksum ComputeChecksum(Change change) {
+  return ComputeWordChecksum(std::bit_cast<uint64_t>(change));
 }
 
 }  // namespace
 
 uint64_t ChangeSet::GetMemoryBytes() const {
-  uint64_t byte_count = old_values_.size() * sizeof(Change) + checksums_.size() +
+  uint64_t byte_count = old_values_.size() * sizeof(Change) +
+                        checksums_.size() * sizeof(WordChecksum) +
                         bucket_offsets_.size() * sizeof(uint32_t);
   for (const std::string& delta : deltas_) byte_count += delta.capacity();
   return byte_count;

@@ -83,7 +83,7 @@ class ChangeSet {
   std::vector<std::string> deltas_;
   size_t bucket_shift_ = 0;
   ScratchArray<Change> old_values_;
-  ScratchArray<uint8_t> checksums_;           // One for each old value.
+  ScratchArray<WordChecksum> checksums_;      // One for each old value.
   ScratchArray<uint32_t> bucket_offsets_{1};  // Up to the end of the last non-empty bucket.
 };
 

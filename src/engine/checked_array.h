@@ -9,12 +9,18 @@
 
 namespace neurocut::engine {
 
-// Half of a CRC-32C. It detects every error of one bit, and misses one in 65,536 larger ones.
-using LineChecksum = uint16_t;
+// A CRC-32C. It detects every error of up to five bits in a line and its checksum, and misses about
+// one in 2^31 larger ones.
+using LineChecksum = uint32_t;
 
 LineChecksum ComputeLineChecksum(const void* line);
 // The bits that flip in a line's checksum if `flipped_bits` flip in its 64-bit word `word_index`.
 LineChecksum ComputeChecksumChange(size_t word_index, uint64_t flipped_bits);
+
+// Detects every error of up to three bits in a 64-bit word and its checksum.
+using WordChecksum = uint16_t;
+
+WordChecksum ComputeWordChecksum(uint64_t word);
 
 // Compares lines with their checksums in batches, so that their cache misses overlap.
 // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only entry_count_ entries are read.
