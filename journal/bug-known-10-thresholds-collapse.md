@@ -1,10 +1,11 @@
-# Open: with version 1 of the defaults, partial rows make complete rows get 413
+# With version 1 of the defaults, partial rows made complete rows get 413
 
-A model testing under stress showed this known issue on real processes.
-
-- **How it shows.** Training on rows with 1 of 48 fields lowers the thresholds until every complete row exceeds the work limit. Requests are refused; no score is wrong, and no batch is lost.
-- **Cause.** Without `weighted_regulation`, every row counts as complete.
-- **Why it is open.** Thresholds are parameters, so any other rule changes the versions that a stored model's logs and archives must replay to. Switching a running cluster needs
-  a new admin action, and an `inputs_per_row` that only the operator knows. No code was tried. New models are not affected, and
-  [docs/model.md](../docs/model.md#activity-regulation) has the tested repair through an export.
-- **Test.** `tests/system/test_unweighted_regulation.py` is a strict expected failure.
+- **How it showed.** Under stress, training on rows with 1 of 48 fields lowered the thresholds until every complete row exceeded the work limit.
+- **Cause.** Without `weighted_regulation`, every row counted as complete.
+- **Why it stayed open.** Thresholds are parameters, so another rule changes the versions that logs and archives must replay to. The first idea was an admin action that switches
+  the setting, which needs a record type and leaves the default wrong.
+- **Fix.** Each record already names its arithmetic version. Version 3 weighs rows whatever the setting is, and the key now selects only the rule of stored steps.
+  `verify` takes the version of each step from the history that holds its batches, so histories from before and after an upgrade can be checked together.
+- **Cost.** The rule needs `inputs_per_row`, which an old model may never have set. If its rows have under half of that, its thresholds no longer fall, so its layers can
+  stay below their target. That costs capacity and refuses nothing, and the changelog has the step.
+- **Tests.** `tests/system/test_unweighted_regulation.py`, with a cluster, an archive and a history that `e6a0ecc` wrote with partial rows.

@@ -220,7 +220,8 @@ void Pass::State::ComputeOutputErrors() {
     const uint32_t begin = header.slice_offsets[slice];
     const uint32_t end = header.slice_offsets[slice + 1];
     step.row_count += end - begin;
-    step.row_weights += model::ComputeRowWeights(graph.settings(), input.rows, begin, end);
+    step.row_weights += model::ComputeRowWeights(graph.settings(), input.arithmetic_version,
+                                                 input.rows, begin, end);
     for (uint32_t row = begin; row < end; ++row) {
       const auto errors = error_rule.ComputeErrors(result.rows[row].logit, input.labels[row] != 0);
       output_errors[row] = errors.output_error;

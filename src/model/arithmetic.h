@@ -13,10 +13,12 @@
 
 namespace neurocut::model {
 
-// Version 1 differs only in its OutputErrorRule, which kept the model's initial output_bias_rate
-// after a change of the rates. Its stored steps are still replayed.
+// Stored steps of earlier versions are still replayed. Version 1 kept the model's initial
+// output_bias_rate in its OutputErrorRule after a change of the rates. Versions 1 and 2 regulated
+// by row weights only with ModelSettings::has_weighted_regulation.
 inline constexpr uint32_t kFirstArithmeticVersion = 1;
-inline constexpr uint32_t kArithmeticVersion = 2;
+inline constexpr uint32_t kAlwaysWeightedArithmeticVersion = 3;
+inline constexpr uint32_t kArithmeticVersion = 3;
 
 constexpr bool IsKnownArithmeticVersion(uint32_t version) {
   return kFirstArithmeticVersion <= version && version <= kArithmeticVersion;

@@ -17,10 +17,12 @@ RowWeights ComputeRowWeight(std::span<const Input> row, uint32_t inputs_per_row)
 
 }  // namespace
 
-RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows,
-                             uint32_t row_begin, uint32_t row_end) {
+RowWeights ComputeRowWeights(const ModelSettings& settings, uint32_t arithmetic_version,
+                             const RowBatch& rows, uint32_t row_begin, uint32_t row_end) {
   const uint32_t row_count = row_end - row_begin;
-  if (!settings.has_weighted_regulation) return {row_count * kOne, row_count * kOne};
+  if (arithmetic_version < kAlwaysWeightedArithmeticVersion && !settings.has_weighted_regulation) {
+    return {row_count * kOne, row_count * kOne};
+  }
   RowWeights weights;
   for (uint32_t index = row_begin; index < row_end; ++index) {
     weights += ComputeRowWeight(rows.GetRow(index), settings.inputs_per_row);

@@ -25,12 +25,9 @@ struct RowWeights {
   bool operator==(const RowWeights&) const = default;
 };
 
-// Of the rows [row_begin, row_end).
-RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows,
-                             uint32_t row_begin, uint32_t row_end);
-inline RowWeights ComputeRowWeights(const ModelSettings& settings, const RowBatch& rows) {
-  return ComputeRowWeights(settings, rows, 0, rows.row_count());
-}
+// Of the rows [row_begin, row_end), in a step of `arithmetic_version`.
+RowWeights ComputeRowWeights(const ModelSettings& settings, uint32_t arithmetic_version,
+                             const RowBatch& rows, uint32_t row_begin, uint32_t row_end);
 
 // `active_count` sums a layer's active neurons over the step's `row_count` > 0 rows. The threshold
 // rises if that exceeds weights.upper * target_active, and falls if it is below

@@ -97,7 +97,8 @@ struct ModelSettings {
   std::optional<uint64_t> initial_applied_batch_table_hash;
   // The sum of the input magnitudes of a typical row.
   uint32_t inputs_per_row = 1;
-  // Whether regulation weighs a row by its inputs (model/regulation.h), or counts each row as 1.
+  // Whether stored steps before kAlwaysWeightedArithmeticVersion weighed a row by its inputs
+  // (model/regulation.h), or counted each row as 1.
   bool has_weighted_regulation = true;
   // Whether a small threshold moves in proportion to its value, or as far as a large one.
   bool has_relative_regulation = false;

@@ -186,7 +186,9 @@ ReferenceStepResult Reference::ApplyStep(std::span<const model::LabelledRows> ba
 
   for (size_t index = 0; index < batches.size(); ++index) {
     if (result.batches[index].is_rejected) continue;
-    totals.row_weights += model::ComputeRowWeights(state_.settings, batches[index].rows);
+    const model::RowBatch& rows = batches[index].rows;
+    totals.row_weights +=
+        model::ComputeRowWeights(state_.settings, arithmetic_version_, rows, 0, rows.row_count());
   }
 
   std::vector<ShardUpdate> updates(totals.row_count > 0 ? shard_count_ : 0);
@@ -234,7 +236,9 @@ bool Reference::ComputeGradients(std::span<const model::LabelledRows> batches,
     worker.shards.resize(std::max(worker.shards.size(), shard_count_));
 
   const model::OutputErrorRule error_rule(step_settings_, state_.global_parameters.output_bias,
-                                          initial_output_bias_rate_);
+                                          arithmetic_version_ == model::kFirstArithmeticVersion
+                                              ? initial_output_bias_rate_
+                                              : step_settings_.output_bias_rate);
   RunOverRows(thread_pool_, rows.size(), [&](size_t task_index, size_t thread_index) {
     const auto [batch_index, row_index] = rows[task_index];
     const model::LabelledRows& batch = batches[batch_index];

@@ -58,10 +58,10 @@ class Reference {
   std::vector<float> MeasureNeuronActivity(std::span<const model::LabelledRows> batches);
 
   // Later steps use the rates of `settings`, which must otherwise equal those of the network.
-  // `initial_output_bias_rate`, that of the cluster's first version, selects arithmetic version 1.
-  void SetRates(model::ModelSettings settings,
-                std::optional<float> initial_output_bias_rate = std::nullopt) {
-    step_settings_ = std::move(settings);
+  void SetRates(model::ModelSettings settings) { step_settings_ = std::move(settings); }
+  // Later steps use `arithmetic_version`. Version 1 needs the cluster's `initial_output_bias_rate`.
+  void SetArithmeticVersion(uint32_t arithmetic_version, float initial_output_bias_rate) {
+    arithmetic_version_ = arithmetic_version;
     initial_output_bias_rate_ = initial_output_bias_rate;
   }
   // Advances to the next version. `batches` may be empty, and holds at most kMaxRowsPerStep rows.
@@ -108,7 +108,8 @@ class Reference {
   ThreadPool& thread_pool_;
   ReferenceState state_;
   model::ModelSettings step_settings_ = network_.settings();
-  std::optional<float> initial_output_bias_rate_;
+  uint32_t arithmetic_version_ = model::kArithmeticVersion;
+  float initial_output_bias_rate_ = 0;
   std::vector<Worker> workers_;  // One for each thread.
   size_t shard_count_ = 0;       // Of the current step.
   Version version_;

@@ -47,6 +47,7 @@ wire::Envelope PassPhase::MakeRequest() const {
   *request.mutable_base()->mutable_state() = plan_.base.state();
   runtime::SetGlobalParameters(*request.mutable_base(), runtime::GetGlobalParameters(plan_.base));
   request.mutable_base()->set_view(plan_.view.bytes());
+  request.mutable_base()->set_arithmetic_version(plan_.base.arithmetic_version());
   const bool replays_first_arithmetic =
       plan_.is_replay && plan_.base.arithmetic_version() == model::kFirstArithmeticVersion;
   if (plan_.base.has_rates() && !replays_first_arithmetic) {

@@ -135,6 +135,7 @@ Status TrainingRouter::StartPass(Job& job) {
       .parameters = runtime::GetGlobalParameters(base_),
       .work_budget = dataflow::GetWorkBudget(tuning, tuning.steps.training_pass_size)};
   input.is_replay = is_replay_;
+  if (is_replay_) input.arithmetic_version = base_.arithmetic_version();
   if (base_.has_rates()) input.output_bias_rate = base_.rates().output_bias_rate();
   for (int index = 0; const wire::RowReadReply::Rows& slice : job.slices) {
     RETURN_IF_ERROR(input.rows.AppendEncoded(slice.rows(), settings.input_count()));

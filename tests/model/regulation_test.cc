@@ -7,12 +7,14 @@
 namespace neurocut::model {
 namespace {
 
-RowWeights ComputeWeight(uint32_t input_count, float value, bool is_weighted = true) {
+RowWeights ComputeWeight(uint32_t input_count, float value, bool is_weighted = true,
+                         uint32_t arithmetic_version = kArithmeticVersion) {
   std::vector<Input> inputs(input_count);
   for (NeuronId id = 0; id < input_count; ++id) inputs[id] = {id, value};
   RowBatch rows;
   EXPECT_TRUE(rows.AppendRow(inputs, input_count).ok());
-  return ComputeRowWeights({.inputs_per_row = 48, .has_weighted_regulation = is_weighted}, rows);
+  return ComputeRowWeights({.inputs_per_row = 48, .has_weighted_regulation = is_weighted},
+                           arithmetic_version, rows, 0, 1);
 }
 
 RowWeights MakeWeights(double lower, double upper) { return {ToFixed(lower), ToFixed(upper)}; }
@@ -25,7 +27,14 @@ TEST(RegulationTest, WeightFollowsTheInputMagnitudes) {
   EXPECT_EQ(ComputeWeight(12, 1), MakeWeights(0, 0.5));
   EXPECT_EQ(ComputeWeight(48, 0.25), MakeWeights(0, 0.5));
   EXPECT_EQ(ComputeWeight(0, 1), MakeWeights(0, 0));
-  EXPECT_EQ(ComputeWeight(0, 1, /*is_weighted=*/false), MakeWeights(1, 1));
+}
+
+TEST(RegulationTest, OnlyEarlierArithmeticCountsEveryRowAsComplete) {
+  EXPECT_EQ(ComputeWeight(12, 1, /*is_weighted=*/false), MakeWeights(0, 0.5));
+  for (const uint32_t arithmetic_version : {1, 2}) {
+    EXPECT_EQ(ComputeWeight(12, 1, /*is_weighted=*/false, arithmetic_version), MakeWeights(1, 1));
+    EXPECT_EQ(ComputeWeight(12, 1, /*is_weighted=*/true, arithmetic_version), MakeWeights(0, 0.5));
+  }
 }
 
 TEST(RegulationTest, ThresholdMovesOnlyOutsideTheRangeOfWeights) {

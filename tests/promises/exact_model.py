@@ -189,8 +189,6 @@ class ExactModel:
         return dict(sorted(activations.items(), key=lambda item: (-item[1], item[0]))[:max_active])
 
     def _compute_row_weights(self, evaluations):
-        if not self._training.get("weighted_regulation"):
-            return len(evaluations), len(evaluations)
         input_masses = [
             sum(
                 convert_to_fixed(abs(value))

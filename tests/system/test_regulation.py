@@ -1,6 +1,7 @@
 """Training on rows with few inputs does not make complete rows costly."""
 
 import random
+import re
 import tomllib
 
 from harness.processes import get_error_output, run_neurocut
@@ -51,6 +52,13 @@ def send_complete_rows(gateway):
     ]
 
 
+def set_inputs_per_row(model_file, input_count):
+    text = re.sub(
+        r"inputs_per_row = \d+", f"inputs_per_row = {input_count}", model_file.read_text()
+    )
+    model_file.write_text(text.replace("settings_checksum", "# settings_checksum"))
+
+
 def test_partial_rows_do_not_push_complete_rows_over_the_work_limit(start_cluster, tmp_path):
     (tmp_path / "model.toml").write_text(MODEL)
     gateway = start_cluster(model=tmp_path / "model.toml", servers=2, replicas=1).get_gateway()
@@ -58,9 +66,14 @@ def test_partial_rows_do_not_push_complete_rows_over_the_work_limit(start_cluste
     assert send_complete_rows(gateway) == [200, 200]
 
 
-def test_collapsed_model_adopts_weighted_regulation_and_recovers(start_cluster, tmp_path):
+def test_collapsed_model_recovers_with_the_right_inputs_per_row(start_cluster, tmp_path):
     (tmp_path / "model.toml").write_text("defaults.version = 1\n" + MODEL)
     cluster = start_cluster(model=tmp_path / "model.toml", servers=1)
+    cluster.run_client("export", tmp_path / "initial")
+    cluster.stop()
+    # Every row then counts as complete, as it did in arithmetic versions 1 and 2.
+    set_inputs_per_row(tmp_path / "initial/model.toml", 1)
+    cluster = start_cluster(model=tmp_path / "initial", servers=1)
     train_partial_rows(cluster.get_gateway(), "old-file")
     collapsed_state = cluster.get_gateway().get_model_state()
     assert send_complete_rows(cluster.get_gateway()) == [413, 413]
@@ -68,11 +81,9 @@ def test_collapsed_model_adopts_weighted_regulation_and_recovers(start_cluster, 
     cluster.run_client("export", export)
     cluster.stop()
     model_file = export / "model.toml"
-    exported_text = model_file.read_text()
 
     # With the setting alone the parameters stay, and the rows under the work limit repair them.
-    edited_text = exported_text.replace("regulation = false", "regulation = true")
-    model_file.write_text(edited_text.replace("settings_checksum", "# settings_checksum"))
+    set_inputs_per_row(model_file, 48)
     cluster = start_cluster(model=export, servers=1)
     assert send_complete_rows(cluster.get_gateway()) == [413, 413]
     # A few of the 1,000 values exceed the limit by themselves, which rejects their whole batch.
@@ -84,10 +95,8 @@ def test_collapsed_model_adopts_weighted_regulation_and_recovers(start_cluster, 
     assert "pass an export" in get_error_output("calibrate", cluster.directory / "cluster/model")
 
     # Calibration needs no accepted row.
-    model_file.write_text(exported_text)
     run_neurocut("calibrate", export)
     settings = tomllib.loads(model_file.read_text())
-    assert settings["training"]["weighted_regulation"]
     assert not settings["features"]["canonical_categories"]
     gateway = start_cluster(model=export, servers=1).get_gateway()
     assert send_complete_rows(gateway) == [200, 200]

@@ -135,9 +135,10 @@ Status ArchivedVersion::ApplyStep(const archive::Step& step, float initial_outpu
       step.record().has_rates() &&
       step.record().arithmetic_version() == model::kFirstArithmeticVersion;
   has_used_first_arithmetic_ |= has_first_arithmetic;
-  reference_.SetRates(
-      runtime::ReplaceRates(settings(), step.record().rates()),
-      has_first_arithmetic ? std::optional(initial_output_bias_rate) : std::nullopt);
+  reference_.SetRates(runtime::ReplaceRates(settings(), step.record().rates()));
+  reference_.SetArithmeticVersion(
+      step.record().arithmetic_version(),
+      has_first_arithmetic ? initial_output_bias_rate : settings().output_bias_rate);
   // The release with the first arithmetic kept max_visits_per_row when it recomputed a step.
   if (step.record().arithmetic_version() == model::kFirstArithmeticVersion) {
     reference_.ApplyStep(batches);

@@ -32,7 +32,6 @@ Status RunCalibrate(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(directory));
   const model::GlobalParameters old_parameters = model::GetInitialGlobalParameters(settings);
   model::CalibrateThresholds(*network, kCalibrationRowCount, settings);
-  settings.has_weighted_regulation = true;
   const model::GlobalParameters new_parameters = model::GetInitialGlobalParameters(settings);
   if (model.digest)
     *model.digest += model::ComputeDigest(new_parameters) - model::ComputeDigest(old_parameters);
@@ -46,7 +45,7 @@ Status RunCalibrate(const std::filesystem::path& directory) {
 void AddCalibrateCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("calibrate",
                                           "Raise an export's thresholds until typical rows meet "
-                                          "target_active, and turn on weighted regulation");
+                                          "target_active");
   const auto directory = std::make_shared<std::string>();
   command.add_option("DIRECTORY", *directory, "The export, whose model.toml is rewritten")
       ->required();

@@ -85,6 +85,7 @@ class Replayer {
 
   LossSums ApplyStep(std::span<const BatchRef> batches) {
     const std::vector<model::LabelledRows> rows = GenerateRows(batches);
+    UseArithmeticOf(batches);
     const reference::ReferenceStepResult result = state_.reference->ApplyStep(rows);
     const reference::ReferenceStepResult baseline_result = state_.baseline->ApplyStep(rows);
     std::vector<LossSums> batch_losses(batches.size());
@@ -154,8 +155,16 @@ class Replayer {
   void UseRatesAt(Version version) {
     const model::ModelSettings& settings = state_.network.settings();
     state_.reference->SetRates(
-        runtime::ReplaceRates(settings, std::prev(state_.rates.upper_bound(version))->second),
-        timeline_.has_first_arithmetic ? std::optional(settings.output_bias_rate) : std::nullopt);
+        runtime::ReplaceRates(settings, std::prev(state_.rates.upper_bound(version))->second));
+  }
+
+  // Histories from before and after an upgrade differ. Those of formats 1 and 2 have no version.
+  void UseArithmeticOf(std::span<const BatchRef> batches) {
+    if (batches.empty()) return;
+    state_.reference->SetArithmeticVersion(
+        std::max(batches.front().source->content.arithmetic_version(),
+                 model::kFirstArithmeticVersion),
+        state_.network.settings().output_bias_rate);
   }
 
   // Trains new models on the steps that led to `version`, so no logic of a rollback is shared with
@@ -173,6 +182,7 @@ class Replayer {
                                  steps.upper_bound(Version(versions.last)))) {
         const std::vector<model::LabelledRows> rows = GenerateRows(batches);
         UseRatesAt(step_version);
+        UseArithmeticOf(batches);
         state_.reference->ApplyStep(rows);
         state_.baseline->ApplyStep(rows);
       }

@@ -178,8 +178,6 @@ void CheckAppliedRows(const Timeline& timeline, uint64_t initial_row_count,
 }
 
 Status AddAdminActions(const NamedHistory& source, Timeline& timeline) {
-  timeline.has_first_arithmetic |=
-      source.content.arithmetic_version() <= model::kFirstArithmeticVersion;
   for (const std::string& bytes : source.content.admin_actions()) {
     wire::AdminAction action;
     if (!action.ParseFromString(bytes) || action.request().version() >= action.version()) {

@@ -30,7 +30,6 @@ struct Timeline {
   std::map<Version, VersionRecords> versions;
   absl::flat_hash_map<const NamedHistory*, HistoryRows> rows;
   std::map<Version, wire::AdminRequest> admin_actions;
-  bool has_first_arithmetic = false;  // A history has model::kFirstArithmeticVersion.
   // The batches that RemoveRecords has taken from `versions`. A rollback replays them again.
   std::map<Version, std::vector<BatchRef>> removed_batches;
 };
