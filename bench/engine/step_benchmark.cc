@@ -196,13 +196,13 @@ class StepBenchmark {
     TimeCall(GetCost("cut increment"), [&] { partition.CutIncrement(previous_version_); });
     TimeSlices(GetCost("cut increment"), [&] { return partition.ComputeCutSlice(); });
     PhaseCost& cost = GetCost("read increment");
-    for (engine::SnapshotChunk chunk; !chunk.is_last;) {
+    for (engine::StateChunk chunk; !chunk.is_last;) {
       TimeCall(cost, [&] {
-        chunk = partition.ReadSnapshotChunk(previous_version_, engine::SnapshotScope::kSinceLastCut,
-                                            chunk.next_cursor);
+        chunk = partition.ReadStateChunk(previous_version_, engine::ChunkScope::kSinceLastCut,
+                                         chunk.next_cursor);
       });
       cost.byte_count += chunk.bytes.size();
-      cost.item_count += engine::DecodeSnapshotChunk(chunk.bytes)->size();
+      cost.item_count += engine::DecodeStateChunk(chunk.bytes)->size();
     }
   }
 

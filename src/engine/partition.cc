@@ -196,13 +196,12 @@ void Partition::FinishCut() {
   }
 }
 
-SnapshotChunk Partition::ReadSnapshotChunk(Version version, SnapshotScope scope,
-                                           uint64_t cursor) const {
-  return EncodeSnapshotChunk(OpenVersion(version), dirty_cells_, scope, cursor);
+StateChunk Partition::ReadStateChunk(Version version, ChunkScope scope, uint64_t cursor) const {
+  return EncodeStateChunk(OpenVersion(version), dirty_cells_, scope, cursor);
 }
 
-Status Partition::RestoreSnapshotChunk(std::string_view bytes) {
-  ASSIGN_OR_RETURN(const std::vector<Change> changes, DecodeSnapshotChunk(bytes));
+Status Partition::RestoreStateChunk(std::string_view bytes) {
+  ASSIGN_OR_RETURN(const std::vector<Change> changes, DecodeStateChunk(bytes));
   RETURN_IF_ERROR(store_.ValidateChanges(changes));
   DiscardPreparedVersion();
   for (const Change& change : changes) store_.SetValue(change.index, change.value);

@@ -96,19 +96,19 @@ class Partition {
   // Makes the versions before `version`, which must be readable, unreadable and frees their memory.
   void DropVersionsBefore(Version version);
 
-  // Starts a new increment at the readable `version`; see SnapshotScope::kSinceLastCut.
+  // Starts a new increment at the readable `version`; see ChunkScope::kSinceLastCut.
   void CutIncrement(Version version);
   // Does about 0.2 ms of the work that a cut behind the last step leaves, and returns true once
   // none remains. Calling it is optional: a method that needs the work done does all of it at once.
   bool ComputeCutSlice();
   // Reads the next chunk, in about 0.3 ms and at most about 256 KiB, of the values at
   // the readable `version`. The first cursor is 0. The partition may change between calls, except
-  // by CutIncrement during a kSinceLastCut snapshot. A snapshot may hold more parameters than
+  // by CutIncrement during a kSinceLastCut transfer. The chunks may hold more parameters than
   // `scope` asks for. The chunk is invalid if is_corrupt() afterward.
-  SnapshotChunk ReadSnapshotChunk(Version version, SnapshotScope scope, uint64_t cursor) const;
+  StateChunk ReadStateChunk(Version version, ChunkScope scope, uint64_t cursor) const;
   // Overwrites parameters; no version is readable until FinishRestore. Fails, changing nothing,
   // on a malformed chunk.
-  Status RestoreSnapshotChunk(std::string_view bytes);
+  Status RestoreStateChunk(std::string_view bytes);
   // Declares that the parameters now are those of `version`, the only readable version.
   void FinishRestore(Version version);
 

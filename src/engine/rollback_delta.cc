@@ -64,7 +64,7 @@ Status RollbackDelta::SetValues(std::span<const Change> changes) {
 
 std::vector<CellAddress> RollbackDelta::ListOmittedCells() {
   return omitted_cells_.ScanSlice([this](size_t word_index) {
-    return partition_.dirty_cells().GetWord(SnapshotScope::kSinceLoad, word_index) &
+    return partition_.dirty_cells().GetWord(ChunkScope::kSinceLoad, word_index) &
            ~is_set_[word_index];
   });
 }

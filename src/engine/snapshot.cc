@@ -29,7 +29,7 @@ class DirtyRun {
   std::span<const Change> cells() const { return cells_; }
 
   // Reads from `first_word` until about `max_count` cells are found, and returns the next word.
-  size_t FindCells(const DirtyCells& dirty_cells, SnapshotScope scope, size_t first_word,
+  size_t FindCells(const DirtyCells& dirty_cells, ChunkScope scope, size_t first_word,
                    size_t max_count) {
     first_word_ = first_word;
     const size_t word_count = std::min(kWordsPerRun, dirty_cells.word_count() - first_word);
@@ -137,15 +137,15 @@ void DirtyCells::MarkCells(std::span<const Change> changes) {
 void DirtyCells::ApplyMissedCuts(size_t block) {
   const size_t end = std::min(word_count(), (block + 1) * kWordsPerBlock);
   for (size_t index = block * kWordsPerBlock; index < end; ++index) {
-    increment_[index] = GetWord(SnapshotScope::kSinceLastCut, index);
+    increment_[index] = GetWord(ChunkScope::kSinceLastCut, index);
     before_cut_[index] |= std::exchange(since_cut_[index], 0);
   }
   block_cut_counts_[block] = cut_count_;
 }
 
-SnapshotChunk EncodeSnapshotChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
-                                  SnapshotScope scope, uint64_t cursor) {
-  SnapshotChunk chunk;
+StateChunk EncodeStateChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
+                            ChunkScope scope, uint64_t cursor) {
+  StateChunk chunk;
   AppendValue(chunk.bytes, kSnapshotFormatVersion);
   DirtyRun run;
   ParameterIndex next_index = 0;
@@ -159,10 +159,10 @@ SnapshotChunk EncodeSnapshotChunk(const ParameterReader& reader, const DirtyCell
   return chunk;
 }
 
-StatusOr<std::vector<Change>> DecodeSnapshotChunk(std::string_view bytes) {
+StatusOr<std::vector<Change>> DecodeStateChunk(std::string_view bytes) {
   ByteReader reader(bytes);
   if (const auto format = reader.ReadValue<uint8_t>(); format != kSnapshotFormatVersion) {
-    return MakeError(StatusCode::kDataLoss, "snapshot chunk has format version {}; expected {}",
+    return MakeError(StatusCode::kDataLoss, "state chunk has format version {}; expected {}",
                      format, kSnapshotFormatVersion);
   }
   std::vector<Change> changes;
@@ -170,7 +170,7 @@ StatusOr<std::vector<Change>> DecodeSnapshotChunk(std::string_view bytes) {
     const uint64_t gap = reader.ReadVarint();
     const auto value = reader.ReadValue<float>();
     if (!reader.ok() || gap >= std::numeric_limits<ParameterIndex>::max() - next_index) {
-      return MakeError(StatusCode::kDataLoss, "cell {} of a snapshot chunk is malformed",
+      return MakeError(StatusCode::kDataLoss, "cell {} of a state chunk is malformed",
                        changes.size());
     }
     changes.push_back({static_cast<ParameterIndex>(next_index + gap), value});

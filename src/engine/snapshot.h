@@ -1,4 +1,4 @@
-// Tracking of changed cells, and their encoding in snapshot chunks:
+// Tracking of changed cells, and their encoding in state chunks:
 //
 //   chunk = uint8(kSnapshotFormatVersion) cell*
 //   cell  = varint(index - previous index - 1) float32(value)
@@ -22,13 +22,13 @@ namespace neurocut::engine {
 // Also covers the numbering of the cells.
 inline constexpr uint8_t kSnapshotFormatVersion = 1;
 
-// Which parameters a snapshot holds.
-enum class SnapshotScope {
+// Which parameters a series of chunks holds.
+enum class ChunkScope {
   kSinceLoad,     // Every parameter that differs from the initial network.
   kSinceLastCut,  // Every parameter that changed between the last two calls of CutIncrement.
 };
 
-struct SnapshotChunk {
+struct StateChunk {
   std::string bytes;
   uint64_t next_cursor = 0;
   bool is_last = false;
@@ -52,8 +52,8 @@ class DirtyCells {
   // each block of words catches up when it is next marked.
   void CutIncrement() { ++cut_count_; }
 
-  uint64_t GetWord(SnapshotScope scope, size_t word_index) const {
-    if (scope == SnapshotScope::kSinceLoad) return before_cut_[word_index] | since_cut_[word_index];
+  uint64_t GetWord(ChunkScope scope, size_t word_index) const {
+    if (scope == ChunkScope::kSinceLoad) return before_cut_[word_index] | since_cut_[word_index];
     const uint64_t missed_cut_count = cut_count_ - block_cut_counts_[word_index / kWordsPerBlock];
     if (missed_cut_count == 0) return increment_[word_index];
     return missed_cut_count == 1 ? since_cut_[word_index] : 0;
@@ -70,11 +70,11 @@ class DirtyCells {
   uint64_t cut_count_ = 0;
 };
 
-// See Partition::ReadSnapshotChunk. A cursor is a word index of `dirty_cells`.
-SnapshotChunk EncodeSnapshotChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
-                                  SnapshotScope scope, uint64_t cursor);
+// See Partition::ReadStateChunk. A cursor is a word index of `dirty_cells`.
+StateChunk EncodeStateChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
+                            ChunkScope scope, uint64_t cursor);
 
 // Fails with kDataLoss if `bytes` is malformed. The caller validates the indices and values.
-StatusOr<std::vector<Change>> DecodeSnapshotChunk(std::string_view bytes);
+StatusOr<std::vector<Change>> DecodeStateChunk(std::string_view bytes);
 
 }  // namespace neurocut::engine

@@ -81,14 +81,16 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       return state_source_.HandleDeltaRequest(sender, message.delta_request());
     case wire::Envelope::kDeltaReply:
       return synchronizer_.HandleDeltaReply(message.delta_reply());
-    case wire::Envelope::kSnapshotRequest:
-      return message.snapshot_request().reads_checkpoint()
-                 ? checkpoint_store_.HandleSnapshotRequest(sender, message.snapshot_request())
-                 : state_source_.HandleSnapshotRequest(sender, message.snapshot_request());
-    case wire::Envelope::kSnapshotReply:
-      synchronizer_.HandleSnapshotReply(message.snapshot_reply());
-      snapshot_copier_.HandleSnapshotReply(*message.mutable_snapshot_reply());
-      return rollback_.HandleSnapshotReply(*message.mutable_snapshot_reply());
+    case wire::Envelope::kStateTransferRequest:
+      return message.state_transfer_request().reads_checkpoint()
+                 ? checkpoint_store_.HandleStateTransferRequest(sender,
+                                                                message.state_transfer_request())
+                 : state_source_.HandleStateTransferRequest(sender,
+                                                            message.state_transfer_request());
+    case wire::Envelope::kStateTransferReply:
+      synchronizer_.HandleStateTransferReply(message.state_transfer_reply());
+      snapshot_copier_.HandleStateTransferReply(*message.mutable_state_transfer_reply());
+      return rollback_.HandleStateTransferReply(*message.mutable_state_transfer_reply());
     case wire::Envelope::kProcessProbe:
       return runtime::AnswerProcessProbe(environment_, sender, message.process_probe(),
                                          clock_.incarnation());
@@ -215,7 +217,7 @@ TimePoint ServerNode::Advance() {
     next_cleanup_time_ = now + kCleanupInterval;
     stages_.DiscardExpiredTraces();
     export_source_.DiscardExpiredLeases();
-    replica_.TrimHistory();
+    replica_.TrimUndoLog();
   }
   const TimePoint detector_time = environment_.Advance();
   const TimePoint scrub_time = scrubber_.Advance();
@@ -317,7 +319,7 @@ void ServerNode::SendStatus() {
   status.mutable_scrub()->set_scrubbed_checkpoint_version(
       scrubber_.GetScrubbedCheckpointVersion().value());
   status.mutable_scrub()->set_scrubbed_state_version(scrubber_.GetScrubbedStateVersion().value());
-  status.mutable_scrub()->set_unverified_steps_id(scrubber_.suspicion_id());
+  status.mutable_scrub()->set_unverified_steps_id(scrubber_.unverified_steps_id());
   report.set_corruption_count(scrubber_.corruption_count());
   status.mutable_storage()->set_has_disk_error(checkpoint_store_.has_disk_error());
   status.set_scored_rows_per_second(load_.scored_rows_per_second);

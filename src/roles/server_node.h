@@ -39,6 +39,7 @@ class ServerNode final : public runtime::Node {
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;
   TimePoint Advance() override;
+  void CheckInvariants() const override { replica_.CheckInvariants(); }
   runtime::WorkCounters GetWorkCounters() const override {
     return {stages_.workspace().visit_count(), attempts_.GetGradientCount(),
             replica_.change_count()};

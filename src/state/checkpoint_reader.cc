@@ -14,7 +14,7 @@ CheckpointReader::CheckpointReader(runtime::Environment& environment, PartitionI
   if (std::ranges::count(sources, source_.value()) == 0) {
     source_ = NodeId(sources[ScaleToRange(environment.DrawRandomBits(), sources.size())]);
   }
-  wire::SnapshotRequest& request = *request_.mutable_snapshot_request();
+  wire::StateTransferRequest& request = *request_.mutable_state_transfer_request();
   request.set_transfer_id(environment.DrawRandomBits());
   request.set_partition(partition.value());
   *request.mutable_state() = state;
@@ -27,17 +27,17 @@ void CheckpointReader::SendRequest() {
   deadline_ = environment_.GetTime() + environment_.tuning().storage.transfer_reply_timeout;
 }
 
-void CheckpointReader::HandleReply(wire::SnapshotReply& reply) {
-  if (reply.transfer_id() != request_.snapshot_request().transfer_id()) return;
+void CheckpointReader::HandleReply(wire::StateTransferReply& reply) {
+  if (reply.transfer_id() != request_.state_transfer_request().transfer_id()) return;
   deadline_ = reply.has_state() ? kDistantFuture : kDistantPast;
   if (!reply.has_state()) return;
-  request_.mutable_snapshot_request()->set_chain_id(reply.chain_id());
+  request_.mutable_state_transfer_request()->set_chain_id(reply.chain_id());
   chunk_ = std::move(reply);
 }
 
-std::optional<wire::SnapshotReply> CheckpointReader::TakeChunk() {
+std::optional<wire::StateTransferReply> CheckpointReader::TakeChunk() {
   if (chunk_ && !chunk_->is_last()) {
-    request_.mutable_snapshot_request()->set_cursor(chunk_->next_cursor());
+    request_.mutable_state_transfer_request()->set_cursor(chunk_->next_cursor());
     SendRequest();
   }
   return std::exchange(chunk_, std::nullopt);
@@ -45,7 +45,7 @@ std::optional<wire::SnapshotReply> CheckpointReader::TakeChunk() {
 
 void CheckpointReader::ReportDamage(const Status& error) const {
   wire::Envelope message = request_;
-  message.mutable_snapshot_request()->mutable_damage_report()->assign(GetMessage(error));
+  message.mutable_state_transfer_request()->mutable_damage_report()->assign(GetMessage(error));
   environment_.Send(source_, message);
 }
 

@@ -16,14 +16,16 @@ class CheckpointReader {
                    const wire::StateId& state, std::span<const uint32_t> sources);
 
   NodeId source() const { return source_; }
-  PartitionId partition() const { return PartitionId(request_.snapshot_request().partition()); }
+  PartitionId partition() const {
+    return PartitionId(request_.state_transfer_request().partition());
+  }
   // Whether the source has refused a request, or has not answered it in time.
   bool HasFailed() const { return environment_.GetTime() >= deadline_; }
 
   // Ignores the replies to other readers.
-  void HandleReply(wire::SnapshotReply& reply);
+  void HandleReply(wire::StateTransferReply& reply);
   // Returns the next chunk if it has arrived.
-  std::optional<wire::SnapshotReply> TakeChunk();
+  std::optional<wire::StateTransferReply> TakeChunk();
   // Makes the source stop offering the copy that it has sent, unless it has replaced that since.
   void ReportDamage(const Status& error) const;
 
@@ -34,7 +36,7 @@ class CheckpointReader {
   NodeId source_;
   wire::Envelope request_;
   TimePoint deadline_;  // kDistantFuture while no request is outstanding.
-  std::optional<wire::SnapshotReply> chunk_;
+  std::optional<wire::StateTransferReply> chunk_;
 };
 
 }  // namespace neurocut::state

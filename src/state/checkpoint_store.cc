@@ -162,7 +162,8 @@ void CheckpointStore::Acknowledge(NodeId writer, uint64_t stream_id, bool is_fai
   environment_.Send(writer, message);
 }
 
-void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request) {
+void CheckpointStore::HandleStateTransferRequest(NodeId reader,
+                                                 const wire::StateTransferRequest& request) {
   const auto chain = FindChain(PartitionId(request.partition()), request.state());
   uint64_t chain_id = 0;
   for (const File* file : chain) chain_id = CombineHashes(chain_id, file->header.stream_id());
@@ -173,10 +174,10 @@ void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotR
     return ReportDamage(absl::DataLossError(request.damage_report()));
   }
   wire::Envelope message;
-  message.mutable_snapshot_reply()->set_transfer_id(request.transfer_id());
+  message.mutable_state_transfer_reply()->set_transfer_id(request.transfer_id());
   const uint64_t file_index = request.cursor() >> kOffsetBits;
   if (file_index >= chain.size() || is_replaced) return environment_.Send(reader, message);
-  message.mutable_snapshot_reply()->set_chain_id(chain_id);
+  message.mutable_state_transfer_reply()->set_chain_id(chain_id);
   const wire::CheckpointHeader& header = chain[file_index]->header;
   const uint64_t offset = request.cursor() - (file_index << kOffsetBits);
   runtime::RunJobWithResult(
@@ -186,7 +187,7 @@ void CheckpointStore::HandleSnapshotRequest(NodeId reader, const wire::SnapshotR
       },
       [this, reader, message = std::move(message), header, offset, newest = chain.back()->header,
        file_index](StatusOr<storage::CheckpointChunk> chunk) mutable {
-        wire::SnapshotReply& reply = *message.mutable_snapshot_reply();
+        wire::StateTransferReply& reply = *message.mutable_state_transfer_reply();
         if (chunk.ok()) {
           const bool ends_file = chunk->next_offset == 0;
           *reply.mutable_state() = newest.state();

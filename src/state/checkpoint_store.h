@@ -36,7 +36,7 @@ class CheckpointStore {
   void ListCheckpoints(google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const;
 
   void HandleWrite(NodeId writer, wire::CheckpointWrite& write);
-  void HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request);
+  void HandleStateTransferRequest(NodeId reader, const wire::StateTransferRequest& request);
   // Removes abandoned writes, and the files that only checkpoints before `version` need, unless
   // those are among `retained_versions`.
   void RemoveBefore(Version version, std::vector<Version> retained_versions = {});

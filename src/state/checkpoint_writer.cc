@@ -157,9 +157,9 @@ void CheckpointWriter::SendChunk() {
     header.set_digest(state.digest);
     if (stream_->parent) *header.mutable_parent() = *stream_->parent;
   }
-  engine::SnapshotChunk chunk = replica_.partition().ReadSnapshotChunk(
+  engine::StateChunk chunk = replica_.partition().ReadStateChunk(
       state.version(),
-      stream_->parent ? engine::SnapshotScope::kSinceLastCut : engine::SnapshotScope::kSinceLoad,
+      stream_->parent ? engine::ChunkScope::kSinceLastCut : engine::ChunkScope::kSinceLoad,
       stream_->cursor);
   if (replica_.partition().is_corrupt()) return;  // The scrubber discards the replica.
   stream_->cursor = chunk.next_cursor;

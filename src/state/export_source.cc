@@ -68,7 +68,7 @@ void ExportSource::SuspendLeases() {
 void ExportSource::SaveOverwrittenValues(const engine::Partition& partition,
                                          std::string_view chunk) {
   if (leases_.empty()) return;
-  const StatusOr<std::vector<engine::Change>> changes = engine::DecodeSnapshotChunk(chunk);
+  const StatusOr<std::vector<engine::Change>> changes = engine::DecodeStateChunk(chunk);
   // The partition then refuses the chunk too.
   if (!changes.ok() || !partition.store().ValidateChanges(*changes).ok()) return;
   std::vector<engine::Change> old_values;
@@ -85,7 +85,7 @@ bool ExportSource::SaveTrainedValues(const engine::Partition& partition,
                                      engine::CellScanner& scanner) {
   if (leases_.empty()) return true;
   const auto get_word = [&](size_t word_index) {
-    return partition.dirty_cells().GetWord(engine::SnapshotScope::kSinceLoad, word_index);
+    return partition.dirty_cells().GetWord(engine::ChunkScope::kSinceLoad, word_index);
   };
   std::vector<engine::Change> old_values;
   for (const engine::CellAddress cell : scanner.ScanSlice(get_word)) {

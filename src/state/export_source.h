@@ -29,7 +29,7 @@ class ExportSource {
   void DiscardExpiredLeases();
   void DiscardLeases() { leases_.clear(); }
 
-  // These keep the leases while the replica is closed, and a snapshot overwrites its partition.
+  // These keep the leases while the replica is closed, and a state transfer overwrites it.
   // Call the first before it closes, the second before each chunk, and the third once it is open.
   void SuspendLeases();
   void SaveOverwrittenValues(const engine::Partition& partition, std::string_view chunk);

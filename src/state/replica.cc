@@ -1,6 +1,7 @@
 #include "state/replica.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 namespace neurocut::state {
@@ -36,16 +37,16 @@ uint64_t Replica::GetSpareMemoryBytes() const {
 
 uint64_t Replica::GetHistoryBytes(std::optional<Version> held_version) const {
   const auto first_step =
-      std::partition_point(history_.begin() + 1, history_.end(), [&](const HistoryEntry& entry) {
+      std::partition_point(undo_log_.begin() + 1, undo_log_.end(), [&](const UndoLogEntry& entry) {
         return entry.creation_time < trim_horizon_ &&
                (!held_version || entry.state->version() <= *held_version);
       });
-  return history_.back().cumulative_bytes - first_step[-1].cumulative_bytes +
-         partition_->GetLineCopyBytes(history_.end() - first_step);
+  return undo_log_.back().cumulative_bytes - first_step[-1].cumulative_bytes +
+         partition_->GetLineCopyBytes(undo_log_.end() - first_step);
 }
 
 bool Replica::HoldsRolledBackState() const {
-  return std::ranges::any_of(history_ | std::views::drop(1), [](const HistoryEntry& entry) {
+  return std::ranges::any_of(undo_log_ | std::views::drop(1), [](const UndoLogEntry& entry) {
     return entry.state->rollback_id.has_value();
   });
 }
@@ -53,11 +54,11 @@ bool Replica::HoldsRolledBackState() const {
 void Replica::Open(std::unique_ptr<engine::Partition> partition, ReplicaState state) {
   partition_ = std::move(partition);
   if (runtime::IsInitialState(state.id)) initial_digest_ = state.digest;
-  history_ = {{std::make_shared<ReplicaState>(std::move(state)), environment_.GetTime()}};
+  undo_log_ = {{std::make_shared<ReplicaState>(std::move(state)), environment_.GetTime()}};
 }
 
 std::unique_ptr<engine::Partition> Replica::Close() {
-  history_.clear();
+  undo_log_.clear();
   if (partition_) DiscardPreparedState();
   return std::move(partition_);
 }
@@ -73,25 +74,25 @@ void Replica::CommitThrough(const CommittedStateId& id) {
 }
 
 StateHandle Replica::FindCommitted(const wire::StateId& id) const {
-  for (const HistoryEntry& entry : std::views::reverse(history_)) {
+  for (const UndoLogEntry& entry : std::views::reverse(undo_log_)) {
     if (entry.state->id == id) return entry.state;
   }
   return nullptr;
 }
 
 StateHandle Replica::FindSuccessor(const wire::StateId& id) const {
-  for (size_t index = history_.size(); index > 1; --index) {
-    if (history_[index - 2].state->id == id) return history_[index - 1].state;
+  for (size_t index = undo_log_.size(); index > 1; --index) {
+    if (undo_log_[index - 2].state->id == id) return undo_log_[index - 1].state;
   }
   return nullptr;
 }
 
 Duration Replica::GetLag(const ReplicaState& state) const {
   const auto successor =
-      std::ranges::upper_bound(history_, state.version(), {},
-                               [](const HistoryEntry& entry) { return entry.state->version(); });
-  if (successor == history_.end()) return {};
-  return history_.back().creation_time - successor->creation_time;
+      std::ranges::upper_bound(undo_log_, state.version(), {},
+                               [](const UndoLogEntry& entry) { return entry.state->version(); });
+  if (successor == undo_log_.end()) return {};
+  return undo_log_.back().creation_time - successor->creation_time;
 }
 
 void Replica::Prepare(ReplicaState state, std::vector<std::string> deltas) {
@@ -151,20 +152,47 @@ Status Replica::PromotePreparedState() {
     ASSIGN_OR_RETURN(is_complete, ComputePreparationSlice());
   }
   RETURN_IF_ERROR(partition_->PromotePreparedVersion());
-  history_.push_back({std::make_shared<ReplicaState>(*std::exchange(prepared_, std::nullopt)),
-                      environment_.GetTime(),
-                      history_.back().cumulative_bytes + partition_->GetLastStepBytes()});
+  undo_log_.push_back({std::make_shared<ReplicaState>(*std::exchange(prepared_, std::nullopt)),
+                       environment_.GetTime(),
+                       undo_log_.back().cumulative_bytes + partition_->GetLastStepBytes()});
   return OkStatus();
 }
 
-void Replica::TrimHistory() {
+void Replica::TrimUndoLog() {
   trim_horizon_ = environment_.GetTime() - environment_.tuning().storage.state_retention_duration;
-  while (history_.size() > 1 && history_[1].creation_time < trim_horizon_ &&
-         history_.front().state.use_count() == 1) {
-    history_.pop_front();
+  while (undo_log_.size() > 1 && undo_log_[1].creation_time < trim_horizon_ &&
+         undo_log_.front().state.use_count() == 1) {
+    undo_log_.pop_front();
     const ThreadPool::BackgroundPause pause(threads_);
-    partition_->DropVersionsBefore(history_.front().state->version());
+    partition_->DropVersionsBefore(undo_log_.front().state->version());
   }
+}
+
+void Replica::CheckInvariants() const {
+  NEUROCUT_CHECK(is_open() == !undo_log_.empty());
+  if (!is_open()) {
+    NEUROCUT_CHECK(!prepared_);
+    return;
+  }
+  const auto check_digests = [this](const ReplicaState& state) {
+    NEUROCUT_CHECK(state.range_digests.size() == partition_->store().range_count());
+    NEUROCUT_CHECK(std::reduce(state.range_digests.begin(), state.range_digests.end()) ==
+                   state.digest);
+  };
+  check_digests(*newest());
+  NEUROCUT_CHECK(newest()->version() == partition_->newest_version());
+  NEUROCUT_CHECK(partition_->IsReadable(undo_log_.front().state->version()));
+  // Entries are only appended, so checking the last pair after each event covers all pairs.
+  if (undo_log_.size() > 1) {
+    const UndoLogEntry& previous = undo_log_.end()[-2];
+    NEUROCUT_CHECK(previous.state->version() < newest()->version());
+    NEUROCUT_CHECK(previous.creation_time <= undo_log_.back().creation_time);
+    NEUROCUT_CHECK(previous.cumulative_bytes <= undo_log_.back().cumulative_bytes);
+  }
+  if (!prepared_) return;
+  check_digests(*prepared_);
+  NEUROCUT_CHECK(prepared_->version() > newest()->version());
+  NEUROCUT_CHECK(!partition_->IsReadable(prepared_->version()));
 }
 
 }  // namespace neurocut::state

@@ -61,7 +61,7 @@ class Replica {
   uint64_t change_count() const { return change_count_; }
   // These require is_open().
   engine::Partition& partition() { return *partition_; }
-  const StateHandle& newest() const { return history_.back().state; }
+  const StateHandle& newest() const { return undo_log_.back().state; }
   const std::optional<ReplicaState>& prepared() const { return prepared_; }
   // The partition's share of the initial network's digest.
   model::Digest initial_digest() const { return initial_digest_; }
@@ -69,7 +69,7 @@ class Replica {
   bool HoldsRolledBackState() const;
   // The limit for the old values of all exports, and again for those of a rollback.
   uint64_t GetSpareMemoryBytes() const;
-  // The memory of the committed steps that TrimHistory keeps for their age, or that follow
+  // The memory of the committed steps that TrimUndoLog keeps for their age, or that follow
   // `held_version`. It omits those that only other handles keep.
   uint64_t GetHistoryBytes(std::optional<Version> held_version) const;
 
@@ -105,10 +105,13 @@ class Replica {
   Status Append(ReplicaState state, std::vector<std::string> deltas);
 
   // Frees the states that are old and have no handle.
-  void TrimHistory();
+  void TrimUndoLog();
+
+  // Aborts unless the undo log, the prepared state and the partition agree. It reads no cell.
+  void CheckInvariants() const;
 
  private:
-  struct HistoryEntry {
+  struct UndoLogEntry {
     StateHandle state;
     TimePoint creation_time;
     uint64_t cumulative_bytes = 0;  // Of the steps from the opened state to this one.
@@ -120,9 +123,9 @@ class Replica {
   runtime::Environment& environment_;
   ThreadPool& threads_;
   std::unique_ptr<engine::Partition> partition_;
-  std::deque<HistoryEntry> history_;       // Oldest first. Not empty while the replica is open.
+  std::deque<UndoLogEntry> undo_log_;      // Oldest first. Not empty while the replica is open.
   std::optional<ReplicaState> prepared_;   // Always based on the newest state.
-  TimePoint trim_horizon_ = kDistantPast;  // Of the last TrimHistory.
+  TimePoint trim_horizon_ = kDistantPast;  // Of the last TrimUndoLog.
   model::Digest initial_digest_ = 0;
   uint32_t mismatched_range_ = 0;
   uint64_t change_count_ = 0;

@@ -28,7 +28,7 @@ void RollbackPreparer::HandleDesiredState(const wire::DesiredState& desired_stat
   }
 }
 
-void RollbackPreparer::HandleSnapshotReply(wire::SnapshotReply& reply) {
+void RollbackPreparer::HandleStateTransferReply(wire::StateTransferReply& reply) {
   if (rollback_ && rollback_->reader) rollback_->reader->HandleReply(reply);
 }
 
@@ -114,10 +114,10 @@ bool RollbackPreparer::AddSnapshotValues() {
     values.resize(values.size() - count);
   } else if (rollback.has_last_chunk) {
     rollback.phase = Phase::kListingOmittedCells;
-  } else if (const std::optional<wire::SnapshotReply> chunk = rollback.reader->TakeChunk()) {
+  } else if (const std::optional<wire::StateTransferReply> chunk = rollback.reader->TakeChunk()) {
     rollback.expected_digest = chunk->digest();
     rollback.has_last_chunk = chunk->is_last();
-    StatusOr<std::vector<engine::Change>> decoded = engine::DecodeSnapshotChunk(chunk->chunk());
+    StatusOr<std::vector<engine::Change>> decoded = engine::DecodeStateChunk(chunk->chunk());
     status = decoded.status();
     if (decoded.ok()) values = *std::move(decoded);
   } else {

@@ -25,7 +25,7 @@ class RollbackPreparer {
         report_result_(std::move(report_result)) {}
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
-  void HandleSnapshotReply(wire::SnapshotReply& reply);
+  void HandleStateTransferReply(wire::StateTransferReply& reply);
   // While a read of the initial network takes long, it reports kDeadlineExceeded, which is not
   // final.
   void FillStatus(wire::ServerStatus& status) const;

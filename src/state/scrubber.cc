@@ -46,7 +46,7 @@ void Scrubber::ObserveTrainingPass(Version base_version) {
 }
 
 void Scrubber::HandleDesiredState(const wire::DesiredState& desired_state) {
-  if (desired_state.scrub().verified_steps_id() == suspicion_id_) suspicion_id_ = 0;
+  if (desired_state.scrub().verified_steps_id() == unverified_steps_id_) unverified_steps_id_ = 0;
   committed_version_ = Version(desired_state.state().version());
   awaited_version_ = Version(desired_state.scrub().awaited_scrub_version());
   may_train_ = desired_state.sync().is_in_view();
@@ -94,7 +94,7 @@ TimePoint Scrubber::Advance() {
   if (replica_.partition().is_corrupt()) {
     HandleCorruption(
         MakeError(StatusCode::kDataLoss,
-                  "a pass, a step or a snapshot read memory that does not match its checksum"));
+                  "a pass, a step or a checkpoint read memory that does not match its checksum"));
     return kDistantFuture;
   }
   // A replica outside the view may never reach awaited_version_, and one whole scan clears it.
@@ -168,7 +168,7 @@ Status Scrubber::ComputePacedSlice() {
 
 void Scrubber::RecordCorruption(const Status& error) {
   ++corruption_count_;
-  if (HasUncheckedTraining()) suspicion_id_ = environment_.DrawRandomBits() | 1;
+  if (HasUncheckedTraining()) unverified_steps_id_ = environment_.DrawRandomBits() | 1;
   training_version_.reset();
   environment_.Log(runtime::Severity::kWarning,
                    fmt::format("discarding a corrupt replica: {}", GetMessage(error)));

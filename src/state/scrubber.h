@@ -23,10 +23,11 @@ class Scrubber {
   // All memory has been checked since it wrote, or was loaded from, the checkpoint of this version.
   Version GetScrubbedCheckpointVersion() const;
 
-  // No step up to this state has read corrupt memory of this server, unless suspicion_id() is set.
+  // No step up to this state has read corrupt memory of this server, unless unverified_steps_id()
+  // is set.
   Version GetScrubbedStateVersion() const;
-  // Not 0 from the discovery of corrupt memory that training may have read, until ResolveSuspicion.
-  uint64_t suspicion_id() const { return suspicion_id_; }
+  // Not 0 from the discovery of corrupt memory that training may have read, until a replay.
+  uint64_t unverified_steps_id() const { return unverified_steps_id_; }
 
   void ObserveTrainingPass(Version base_version);
   void HandleDesiredState(const wire::DesiredState& desired_state);
@@ -88,7 +89,7 @@ class Scrubber {
   Version committed_version_;    // Of the last desired state.
   Version awaited_version_;      // Its awaited_scrub_version.
   uint64_t corruption_count_ = 0;
-  uint64_t suspicion_id_ = 0;
+  uint64_t unverified_steps_id_ = 0;
 };
 
 }  // namespace neurocut::state

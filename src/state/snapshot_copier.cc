@@ -17,7 +17,7 @@ void SnapshotCopier::HandleDesiredState(const wire::DesiredState& desired_state)
   ack_deadline_ = kDistantFuture;
 }
 
-void SnapshotCopier::HandleSnapshotReply(wire::SnapshotReply& reply) {
+void SnapshotCopier::HandleStateTransferReply(wire::StateTransferReply& reply) {
   if (!reader_) return;
   reader_->HandleReply(reply);
   if (ack_deadline_ == kDistantFuture) WriteNextChunk();
@@ -35,7 +35,7 @@ void SnapshotCopier::HandleAck(const wire::CheckpointAck& ack) {
 }
 
 void SnapshotCopier::WriteNextChunk() {
-  std::optional<wire::SnapshotReply> chunk = reader_->TakeChunk();
+  std::optional<wire::StateTransferReply> chunk = reader_->TakeChunk();
   if (!chunk) return;
   // A writer is replacing the snapshot, so the source may be the corrupt one.
   if (store_.Holds(reader_->partition(), chunk->state()) ||

@@ -17,7 +17,7 @@ class SnapshotCopier {
       : environment_(environment), store_(store) {}
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
-  void HandleSnapshotReply(wire::SnapshotReply& reply);
+  void HandleStateTransferReply(wire::StateTransferReply& reply);
   void HandleAck(const wire::CheckpointAck& ack);
 
  private:

@@ -3,9 +3,9 @@
 namespace neurocut::state {
 namespace {
 
-// After a snapshot the reader computes its digest, which may delay its renewals of the lease.
+// After a state transfer the reader computes its digest, which may delay its renewals of the lease.
 constexpr Duration kDigestTimePerConnection = 100ns;
-// Sending a larger one would block the node, so the reader copies a snapshot instead.
+// Sending a larger one would block the node, so the reader copies the state instead.
 constexpr size_t kMaxRollbackDeltaBytes = 32 << 20;
 // A reply has several steps, so that a reader catches up although its round trip exceeds a step.
 constexpr size_t kMaxReplyBytes = 4 << 20;
@@ -40,9 +40,10 @@ void StateSource::HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& re
   }
 }
 
-void StateSource::HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request) {
+void StateSource::HandleStateTransferRequest(NodeId reader,
+                                             const wire::StateTransferRequest& request) {
   wire::Envelope message;
-  wire::SnapshotReply& reply = *message.mutable_snapshot_reply();
+  wire::StateTransferReply& reply = *message.mutable_state_transfer_reply();
   reply.set_transfer_id(request.transfer_id());
   StateHandle state;
   if (replica_.is_open() && PartitionId(request.partition()) ==
@@ -54,8 +55,8 @@ void StateSource::HandleSnapshotRequest(NodeId reader, const wire::SnapshotReque
     leases_.erase(reader);
   } else if (state) {
     const engine::Partition& partition = replica_.partition();
-    engine::SnapshotChunk chunk = partition.ReadSnapshotChunk(
-        state->version(), engine::SnapshotScope::kSinceLoad, request.cursor());
+    engine::StateChunk chunk = partition.ReadStateChunk(
+        state->version(), engine::ChunkScope::kSinceLoad, request.cursor());
     if (partition.is_corrupt()) return environment_.Send(reader, message);
     *reply.mutable_state() = state->id;
     reply.set_digest(state->digest);

@@ -7,7 +7,7 @@
 
 namespace neurocut::state {
 
-// Serves deltas and snapshots from memory to the nodes that copy this server's partition.
+// Serves deltas and state transfers from memory to the nodes that copy this server's partition.
 class StateSource {
  public:
   // The arguments must outlive this object.
@@ -17,7 +17,7 @@ class StateSource {
   // The reply waits until the replica has a state after the requested one. A reader that falls
   // further behind is refused, and so is any reader whose old state takes too much memory.
   void HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& request);
-  void HandleSnapshotRequest(NodeId reader, const wire::SnapshotRequest& request);
+  void HandleStateTransferRequest(NodeId reader, const wire::StateTransferRequest& request);
 
   // Sends the deltas that have become available, and ends the leases of silent readers.
   void Advance();
@@ -29,7 +29,7 @@ class StateSource {
     StateHandle state;
     TimePoint expiry_time;
     bool awaits_delta = false;
-    Duration min_lag = Duration::max();  // Over the reader's delta requests since its snapshot.
+    Duration min_lag = Duration::max();  // Over the reader's delta requests since its transfer.
   };
 
   bool ExceedsMemoryLimit(const ReplicaState& state);

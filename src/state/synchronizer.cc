@@ -34,7 +34,7 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
   // A source that the coordinator has replaced may be unreachable, so its timeout is not awaited.
   if (transfer_ &&
       (desired_state.sync().is_restoring() || transfer_->source != environment_.self())) {
-    const auto& sources = transfer_->request.snapshot_request().reads_checkpoint()
+    const auto& sources = transfer_->request.state_transfer_request().reads_checkpoint()
                               ? desired_state.sync().checkpoint_replicas()
                               : desired_state.sync().sources();
     if (std::ranges::count(sources, transfer_->source.value()) == 0 &&
@@ -77,7 +77,7 @@ bool Synchronizer::ChooseRequest() {
   const bool has_sources = !desired_state.sync().sources().empty();
   if (!desired_state.sync().is_restoring()) {
     if (!has_sources) return true;
-    if (!replica_.is_open() || needs_snapshot_) {
+    if (!replica_.is_open() || needs_transfer_) {
       // In the view, further training passes would keep the check from ending.
       if (!desired_state.sync().is_in_view() && !check_replica_()) return false;
       // Loading the file verifies it. After a peer's copy, CheckpointWriter would write it again.
@@ -159,7 +159,7 @@ void Synchronizer::StartLoading() {
                                                      std::move(loaded->range_digests)});
         exports_.ResumeLeases();
         is_job_running_ = false;
-        needs_snapshot_ = false;
+        needs_transfer_ = false;
         retry_time_ = kDistantPast;
         desired_state_.reset();  // It may be as old as the job.
         report_progress_();
@@ -193,18 +193,18 @@ bool Synchronizer::ApplyStep(const wire::DeltaReply& reply) {
     const Status status = replica_.Append({reply.state(), reply.digest(), reply.range_changes()},
                                           {reply.deltas().begin(), reply.deltas().end()});
     if (status.ok()) return true;
-    // Either end may be corrupt, and a snapshot is verified as a whole.
+    // Either end may be corrupt, and a state transfer is verified as a whole.
     environment_.Log(runtime::Severity::kWarning, GetMessage(status));
   }
-  needs_snapshot_ = true;
+  needs_transfer_ = true;
   is_following_ = false;
   return false;
 }
 
 void Synchronizer::StartTransfer(NodeId source, bool reads_checkpoint) {
-  needs_snapshot_ = false;
+  needs_transfer_ = false;
   transfer_ = {source};
-  wire::SnapshotRequest& request = *transfer_->request.mutable_snapshot_request();
+  wire::StateTransferRequest& request = *transfer_->request.mutable_state_transfer_request();
   request.set_transfer_id(environment_.DrawRandomBits());
   request.set_partition(environment_.topology().GetPartition(environment_.self()).value());
   request.set_reads_checkpoint(reads_checkpoint);
@@ -224,8 +224,9 @@ void Synchronizer::FailTransfer() {
   retry_time_ = environment_.GetTime() + environment_.tuning().GetPollInterval();
 }
 
-void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
-  if (!transfer_ || reply.transfer_id() != transfer_->request.snapshot_request().transfer_id()) {
+void Synchronizer::HandleStateTransferReply(const wire::StateTransferReply& reply) {
+  if (!transfer_ ||
+      reply.transfer_id() != transfer_->request.state_transfer_request().transfer_id()) {
     return;
   }
   if (!reply.has_state()) return FailTransfer();
@@ -257,16 +258,15 @@ void Synchronizer::HandleSnapshotReply(const wire::SnapshotReply& reply) {
   }
   newest_written_version_ = version;
   exports_.SaveOverwrittenValues(*unfinished_partition_, reply.chunk());
-  if (const Status status = unfinished_partition_->RestoreSnapshotChunk(reply.chunk());
-      !status.ok()) {
+  if (const Status status = unfinished_partition_->RestoreStateChunk(reply.chunk()); !status.ok()) {
     RejectCopy(*transfer_, reply.state(), status);
     return LoadInitialNetwork();
   }
-  wire::SnapshotRequest& request = *transfer_->request.mutable_snapshot_request();
+  wire::StateTransferRequest& request = *transfer_->request.mutable_state_transfer_request();
   *request.mutable_state() = reply.state();
   request.set_cursor(reply.next_cursor());
   request.set_chain_id(reply.chain_id());
-  if (reply.is_last()) return VerifySnapshot({reply.state(), reply.digest()});
+  if (reply.is_last()) return VerifyTransfer({reply.state(), reply.digest()});
   SendTransferRequest();
 }
 
@@ -277,7 +277,7 @@ void Synchronizer::RejectCopy(Transfer transfer, const wire::StateId& state, con
   environment_.Log(runtime::Severity::kWarning, message);
   ++source_rotation_;
   // A first failure may be due to this server's memory, which each failure replaces.
-  wire::SnapshotRequest& request = *transfer.request.mutable_snapshot_request();
+  wire::StateTransferRequest& request = *transfer.request.mutable_state_transfer_request();
   if (!std::exchange(has_rejected_copy_, true) || !request.reads_checkpoint()) return;
   *request.mutable_state() = state;
   request.set_damage_report(message);
@@ -286,7 +286,8 @@ void Synchronizer::RejectCopy(Transfer transfer, const wire::StateId& state, con
 
 // The source must keep the copied state and the later deltas, however long the digest takes.
 TimePoint Synchronizer::RenewLease() {
-  if (!completed_transfer_ || completed_transfer_->request.snapshot_request().reads_checkpoint()) {
+  if (!completed_transfer_ ||
+      completed_transfer_->request.state_transfer_request().reads_checkpoint()) {
     return kDistantFuture;
   }
   if (const TimePoint now = environment_.GetTime(); now >= renewal_time_) {
@@ -296,7 +297,7 @@ TimePoint Synchronizer::RenewLease() {
   return renewal_time_;
 }
 
-void Synchronizer::VerifySnapshot(ReplicaState state) {
+void Synchronizer::VerifyTransfer(ReplicaState state) {
   completed_transfer_ = std::exchange(transfer_, std::nullopt);
   renewal_time_ = environment_.GetTime() + environment_.tuning().ping_timeout;
   is_job_running_ = true;

@@ -14,7 +14,7 @@
 namespace neurocut::state {
 
 // Brings the replica to the state that the coordinator directs: it loads the initial network, and
-// then copies deltas, a peer's snapshot or a checkpoint.
+// then copies deltas, a peer's state or a checkpoint.
 class Synchronizer {
  public:
   // The reference arguments must outlive this object. `release_replica` must discard every user of
@@ -31,7 +31,7 @@ class Synchronizer {
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
   void HandleDeltaReply(const wire::DeltaReply& reply);
-  void HandleSnapshotReply(const wire::SnapshotReply& reply);
+  void HandleStateTransferReply(const wire::StateTransferReply& reply);
   TimePoint Advance();
   // Closes the replica, frees its memory and starts again. No job may be running, and none is while
   // the replica is open.
@@ -58,7 +58,7 @@ class Synchronizer {
   void StartTransfer(NodeId source, bool reads_checkpoint);
   void SendTransferRequest();
   void FailTransfer();
-  void VerifySnapshot(ReplicaState state);
+  void VerifyTransfer(ReplicaState state);
   // Returns when to call it again.
   TimePoint RenewLease();
   // `error` says what is wrong with the copy of `state` that `transfer` has delivered.
@@ -80,19 +80,19 @@ class Synchronizer {
   bool is_job_running_ = false;
   // The partition while the replica is closed and no job has it. It may mix several versions.
   std::unique_ptr<engine::Partition> unfinished_partition_;
-  // No parameter in unfinished_partition_ is newer. A snapshot of this version or a later one
+  // No parameter in unfinished_partition_ is newer. A transfer of this version or a later one
   // overwrites everything that differs from the initial network.
   Version newest_written_version_;
   // Set while exports save the values of unfinished_partition_, before a load replaces it.
   std::optional<engine::CellScanner> export_scanner_;
   std::optional<Transfer> transfer_;
-  // Set while a job computes the digest of its copy. Its request is for the end of the snapshot.
+  // Set while a job computes the digest of its copy. Its request is for the end of the transfer.
   std::optional<Transfer> completed_transfer_;
   TimePoint renewal_time_;
   bool has_rejected_copy_ = false;  // Since the last correct one.
   // Outside a restore each process tries that once, because its disk may hang.
   bool has_tried_local_checkpoint_ = false;
-  bool needs_snapshot_ = false;
+  bool needs_transfer_ = false;
   bool is_following_ = false;
   uint64_t source_rotation_;
   // A request is outstanding, or has failed, until then.

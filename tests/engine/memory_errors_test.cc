@@ -238,7 +238,7 @@ TEST(MemoryErrorsTest, SnapshotDetectsTheErrorOrGivesTheIntactChunk) {
   const Version version = cluster.version();
   const Partition& partition = cluster.GetPartition(0, 0);
   const auto read_chunk = [&] {
-    return partition.ReadSnapshotChunk(version, SnapshotScope::kSinceLoad, 0).bytes;
+    return partition.ReadStateChunk(version, ChunkScope::kSinceLoad, 0).bytes;
   };
   ExpectDetectionOrIntactResult(partition.store(), read_chunk);
   const std::string expected = read_chunk();

@@ -47,11 +47,11 @@ class PartitionTest : public testing::Test {
 
   // Calls `between_chunks` after each chunk.
   std::vector<std::string> ReadSnapshot(
-      const Partition& partition, Version version, SnapshotScope scope,
+      const Partition& partition, Version version, ChunkScope scope,
       absl::FunctionRef<void()> between_chunks = [] {}) {
     std::vector<std::string> chunks;
-    for (SnapshotChunk chunk; !chunk.is_last; between_chunks()) {
-      chunk = partition.ReadSnapshotChunk(version, scope, chunk.next_cursor);
+    for (StateChunk chunk; !chunk.is_last; between_chunks()) {
+      chunk = partition.ReadStateChunk(version, scope, chunk.next_cursor);
       EXPECT_LE(chunk.bytes.size(), 256 << 10);
       chunks.push_back(chunk.bytes);
     }
@@ -60,7 +60,7 @@ class PartitionTest : public testing::Test {
 
   void ExpectRestores(Partition& partition, const std::vector<std::string>& chunks,
                       Version version) {
-    for (const std::string& chunk : chunks) ASSERT_TRUE(partition.RestoreSnapshotChunk(chunk).ok());
+    for (const std::string& chunk : chunks) ASSERT_TRUE(partition.RestoreStateChunk(chunk).ok());
     EXPECT_FALSE(partition.IsReadable(partition.newest_version()));
     partition.FinishRestore(version);
     EXPECT_TRUE(partition.IsReadable(version));
@@ -136,8 +136,8 @@ TEST_F(PartitionTest, PreparedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded
     EXPECT_FALSE(partition_->IsReadable(Version(2)));
     ASSERT_EQ(read_values(Version(1)), expected);
     partition_->CutIncrement(Version(1));
-    ExpectRestores(*LoadPartition(),
-                   ReadSnapshot(*partition_, Version(1), SnapshotScope::kSinceLoad), Version(1));
+    ExpectRestores(*LoadPartition(), ReadSnapshot(*partition_, Version(1), ChunkScope::kSinceLoad),
+                   Version(1));
   }
   EXPECT_GT(slice_count, 9);
   partition_->DiscardPreparedVersion();
@@ -158,7 +158,7 @@ TEST_F(PartitionTest, IncrementHoldsAVersionThatWasPartlyPreparedAtThePreviousCu
   ASSERT_TRUE(partition_->PromotePreparedVersion().ok());
   digests_[Version(1)] = partition_->ComputeDigest(threads_);
   partition_->CutIncrement(Version(1));
-  ExpectRestores(*restored, ReadSnapshot(*partition_, Version(1), SnapshotScope::kSinceLastCut),
+  ExpectRestores(*restored, ReadSnapshot(*partition_, Version(1), ChunkScope::kSinceLastCut),
                  Version(1));
 }
 
@@ -227,7 +227,7 @@ TEST_F(PartitionTest, PreparationOnSeveralThreadsIsInvisibleUntilItIsPromoted) {
   }
   const Version version = partition_->newest_version();
   digests_[version] = partition_->ComputeDigest(threads);
-  ExpectRestores(*LoadPartition(), ReadSnapshot(*partition_, version, SnapshotScope::kSinceLoad),
+  ExpectRestores(*LoadPartition(), ReadSnapshot(*partition_, version, ChunkScope::kSinceLoad),
                  version);
 }
 
@@ -253,7 +253,7 @@ TEST_F(PartitionTest, SnapshotRestoresItsVersionOverAnyEarlierOne) {
   ApplyRandomChanges(Version(2), 30'000);
   for (uint64_t version = 3; version < 55; ++version) ApplyRandomChanges(Version(version), 500);
   const std::vector<std::string> chunks =
-      ReadSnapshot(*partition_, Version(2), SnapshotScope::kSinceLoad, [&] {
+      ReadSnapshot(*partition_, Version(2), ChunkScope::kSinceLoad, [&] {
         ApplyRandomChanges(partition_->newest_version().GetNext(), 5000);
         partition_->CutIncrement(partition_->newest_version());
       });
@@ -262,10 +262,10 @@ TEST_F(PartitionTest, SnapshotRestoresItsVersionOverAnyEarlierOne) {
   ExpectRestores(*lagging, chunks, Version(2));
 
   // A restored partition can serve as the source of both kinds of snapshot.
-  ExpectRestores(*LoadPartition(), ReadSnapshot(*lagging, Version(2), SnapshotScope::kSinceLoad),
+  ExpectRestores(*LoadPartition(), ReadSnapshot(*lagging, Version(2), ChunkScope::kSinceLoad),
                  Version(2));
   lagging->CutIncrement(Version(2));
-  ExpectRestores(*LoadPartition(), ReadSnapshot(*lagging, Version(2), SnapshotScope::kSinceLastCut),
+  ExpectRestores(*LoadPartition(), ReadSnapshot(*lagging, Version(2), ChunkScope::kSinceLastCut),
                  Version(2));
 }
 
@@ -277,7 +277,7 @@ TEST_F(PartitionTest, IncrementsCutBehindTheNewestVersionRestoreEachCut) {
     }
     partition_->CutIncrement(Version(cut));
     partition_->DropVersionsBefore(Version(cut));
-    ExpectRestores(*restored, ReadSnapshot(*partition_, Version(cut), SnapshotScope::kSinceLastCut),
+    ExpectRestores(*restored, ReadSnapshot(*partition_, Version(cut), ChunkScope::kSinceLastCut),
                    Version(cut));
   }
 }
@@ -294,7 +294,7 @@ TEST_F(PartitionTest, IncrementHoldsTheStepsAfterTheLastCutWhateverSlicesWereRun
     for (uint64_t slice = 0; slice < slice_count; ++slice) {
       EXPECT_EQ(partition_->ComputeCutSlice(), slice > 1);
     }
-    ExpectRestores(*restored, ReadSnapshot(*partition_, cut, SnapshotScope::kSinceLastCut), cut);
+    ExpectRestores(*restored, ReadSnapshot(*partition_, cut, ChunkScope::kSinceLastCut), cut);
     partition_->DropVersionsBefore(partition_->newest_version());
   }
 }
@@ -304,15 +304,15 @@ TEST_F(PartitionTest, IncrementOmitsCellsOfEarlierIncrements) {
   partition_->CutIncrement(Version(1));
   const std::vector<Change> changes = ApplyRandomChanges(Version(2), 50);
   partition_->CutIncrement(Version(2));
-  const auto chunks = ReadSnapshot(*partition_, Version(2), SnapshotScope::kSinceLastCut);
+  const auto chunks = ReadSnapshot(*partition_, Version(2), ChunkScope::kSinceLastCut);
   ASSERT_EQ(chunks.size(), 1);
-  EXPECT_EQ(GetIndices(DecodeSnapshotChunk(chunks[0]).value()), GetIndices(changes));
+  EXPECT_EQ(GetIndices(DecodeStateChunk(chunks[0]).value()), GetIndices(changes));
 }
 
 TEST_F(PartitionTest, ChunkHasTheDocumentedLayout) {
   ASSERT_TRUE(
       ApplyChanges(*partition_, Version(1), std::array<Change, 2>{{{200, 2}, {5, 1}}}).ok());
-  EXPECT_EQ(partition_->ReadSnapshotChunk(Version(1), SnapshotScope::kSinceLoad, 0).bytes,
+  EXPECT_EQ(partition_->ReadStateChunk(Version(1), ChunkScope::kSinceLoad, 0).bytes,
             std::string("\x01"
                         "\x05\x00\x00\x80\x3f"
                         "\xc2\x01\x00\x00\x00\x40",
@@ -334,11 +334,11 @@ TEST_F(PartitionTest, RefusesDamagedChunksWithoutRestoringAnyCell) {
         encode_chunk(1, partition_->store().cells.size() - 1, 1),
         encode_chunk(1, std::numeric_limits<uint64_t>::max(), 1),
         encode_chunk(1, 0, std::numeric_limits<float>::infinity())}) {
-    EXPECT_EQ(partition_->RestoreSnapshotChunk(chunk).code(), StatusCode::kDataLoss);
+    EXPECT_EQ(partition_->RestoreStateChunk(chunk).code(), StatusCode::kDataLoss);
     EXPECT_TRUE(partition_->IsReadable(Version(0)));
     EXPECT_EQ(partition_->ComputeDigest(threads_), digest);
   }
-  EXPECT_TRUE(partition_->RestoreSnapshotChunk(encode_chunk(1, 0, 1)).ok());
+  EXPECT_TRUE(partition_->RestoreStateChunk(encode_chunk(1, 0, 1)).ok());
 }
 
 TEST(HugePageArrayTest, KeepsItsContentsWhileGrowingFromTheHeapToMappings) {

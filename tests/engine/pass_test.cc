@@ -136,9 +136,8 @@ TEST_F(ChainPassTest, ActivatesANeuronByItsBiasOnlyAtVersionsWhereItIsPositive) 
   const ParameterIndex bias = partition_.store().GetNeuronCell(7, kBiasField);
   ASSERT_TRUE(ApplyChanges(partition_, Version(1), std::array{Change{bias, 0.25}}).ok());
   const auto restored = std::make_unique<EngineCluster>(*network_, EngineClusterOptions{});
-  const SnapshotChunk chunk =
-      partition_.ReadSnapshotChunk(Version(1), SnapshotScope::kSinceLoad, 0);
-  ASSERT_TRUE(restored->GetPartition(0, 0).RestoreSnapshotChunk(chunk.bytes).ok());
+  const StateChunk chunk = partition_.ReadStateChunk(Version(1), ChunkScope::kSinceLoad, 0);
+  ASSERT_TRUE(restored->GetPartition(0, 0).RestoreStateChunk(chunk.bytes).ok());
   restored->GetPartition(0, 0).FinishRestore(Version(1));
   ASSERT_TRUE(ApplyChanges(partition_, Version(2), std::array{Change{bias, -1}}).ok());
 

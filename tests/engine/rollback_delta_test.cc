@@ -25,9 +25,9 @@ class SnapshottedPartition {
     for (int file_index = 0; file_index < 3; ++file_index) {
       ApplyRandomChanges();
       partition_->CutIncrement(partition_->newest_version());
-      for (SnapshotChunk chunk; !chunk.is_last; chunks_.push_back(chunk.bytes)) {
-        chunk = partition_->ReadSnapshotChunk(partition_->newest_version(),
-                                              SnapshotScope::kSinceLastCut, chunk.next_cursor);
+      for (StateChunk chunk; !chunk.is_last; chunks_.push_back(chunk.bytes)) {
+        chunk = partition_->ReadStateChunk(partition_->newest_version(), ChunkScope::kSinceLastCut,
+                                           chunk.next_cursor);
       }
     }
     snapshot_cells_ = ViewBytes(partition_->store().cells.span());
@@ -50,7 +50,7 @@ class SnapshottedPartition {
   Status RollBack(uint64_t max_bytes) {
     RollbackDelta delta(*partition_, max_bytes);
     for (const std::string& chunk : chunks_)
-      RETURN_IF_ERROR(delta.SetValues(DecodeSnapshotChunk(chunk).value()));
+      RETURN_IF_ERROR(delta.SetValues(DecodeStateChunk(chunk).value()));
     while (!delta.has_all_values()) {
       ASSIGN_OR_RETURN(
           const std::vector<Change> values,

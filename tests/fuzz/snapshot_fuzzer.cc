@@ -15,14 +15,13 @@ void TestInput(std::string_view input) {
   };
   const auto partition = load_partition();
   const auto copy = load_partition();
-  const bool is_restored = partition->RestoreSnapshotChunk(input).ok();
+  const bool is_restored = partition->RestoreStateChunk(input).ok();
   const Version version(1);
   partition->FinishRestore(version);
   // A refused chunk changes nothing, and an accepted one gives a state that can be copied.
-  for (engine::SnapshotChunk chunk; is_restored && !chunk.is_last;) {
-    chunk =
-        partition->ReadSnapshotChunk(version, engine::SnapshotScope::kSinceLoad, chunk.next_cursor);
-    NEUROCUT_CHECK(copy->RestoreSnapshotChunk(chunk.bytes).ok());
+  for (engine::StateChunk chunk; is_restored && !chunk.is_last;) {
+    chunk = partition->ReadStateChunk(version, engine::ChunkScope::kSinceLoad, chunk.next_cursor);
+    NEUROCUT_CHECK(copy->RestoreStateChunk(chunk.bytes).ok());
   }
   copy->FinishRestore(version);
   NEUROCUT_CHECK(copy->ComputeDigest(threads) == partition->ComputeDigest(threads));

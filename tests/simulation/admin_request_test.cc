@@ -95,8 +95,9 @@ TEST(AdminRequestTest, InterruptedRollbackDoesNotCommitWhenItBecomesPossible) {
     AdminClient admin(run);
     Request request = MakeRollback(CreateSnapshot(run, admin).version(), /*allows_downtime=*/true);
     request.set_request_id("interrupted");
-    run.cluster.set_interceptor(
-        [](NodeId, NodeId, wire::Envelope& message) { return !message.has_snapshot_reply(); });
+    run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
+      return !message.has_state_transfer_reply();
+    });
     std::stop_source connection = SendOnce(run, request);
     run.scheduler.RunFor(2s);
     connection.request_stop();

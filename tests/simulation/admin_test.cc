@@ -91,7 +91,7 @@ TEST_P(RollbackTest, ScoresStayFreshThroughASlowPreparation) {
     const uint64_t rejoin_count = run.coverage.GetCount(Branch::kDeltaRejoin);
     const TimePoint end_time = run.scheduler.now() + 20s;
     run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
-      return !message.has_snapshot_reply() || run.scheduler.now() > end_time;
+      return !message.has_state_transfer_reply() || run.scheduler.now() > end_time;
     });
     admin.Commit(MakeRollback(snapshot.version()));
     run.cluster.set_interceptor({});
@@ -157,9 +157,9 @@ TEST(AdminTest, WrongCopyOfASnapshotIsAvoidedOrElseRefused) {
     std::optional<NodeId> intact_source;
     run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
       // server-2 gets no intact copy, and so must leave the view.
-      if (message.snapshot_reply().is_last() &&
+      if (message.state_transfer_reply().is_last() &&
           (sender != intact_source || receiver == NodeId(2))) {
-        message.mutable_snapshot_reply()->mutable_chunk()->end()[-4] ^= 1;
+        message.mutable_state_transfer_reply()->mutable_chunk()->end()[-4] ^= 1;
       }
       return true;
     });

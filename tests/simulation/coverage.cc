@@ -100,10 +100,10 @@ void CoverageObserver::OnSend(NodeId sender, std::span<const NodeId> receivers,
       return Count(Branch::kDeclinedPrepare, message.prepared().is_declined());
     case wire::Envelope::kDeltaReply:
       return Count(Branch::kDeltaRejoin, message.delta_reply().has_state());
-    case wire::Envelope::kSnapshotRequest:
-      if (!message.snapshot_request().reads_checkpoint()) {
-        return Count(message.snapshot_request().cursor() == 0 ? Branch::kSnapshotRejoin
-                                                              : Branch::kSnapshotInChunks);
+    case wire::Envelope::kStateTransferRequest:
+      if (!message.state_transfer_request().reads_checkpoint()) {
+        return Count(message.state_transfer_request().cursor() == 0 ? Branch::kSnapshotRejoin
+                                                                    : Branch::kSnapshotInChunks);
       }
       return Count(receivers.front() == sender ? Branch::kRestoreFromOwnDisk
                                                : Branch::kRestoreFromOtherDisk);

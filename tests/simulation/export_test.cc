@@ -134,7 +134,7 @@ TEST(ExportTest, ContinuesAfterEveryReplicaHasCaughtUpFromASnapshot) {
     const wire::ExportReply start = CallExport(run, {}).value();
     int copy_count = 0;
     run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
-      copy_count += message.snapshot_reply().is_last() ? 1 : 0;
+      copy_count += message.state_transfer_reply().is_last() ? 1 : 0;
       return true;
     });
     for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {

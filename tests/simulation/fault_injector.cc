@@ -8,17 +8,34 @@ namespace {
 
 using Envelope = wire::Envelope;
 
-constexpr std::array kStageMessages = {
-    Envelope::kSubmissions,     Envelope::kSegment,         Envelope::kSegmentStored,
-    Envelope::kTrainingRequest, Envelope::kStageRequest,    Envelope::kStageReply,
-    Envelope::kRowRead,         Envelope::kRowReadReply,    Envelope::kAttemptQuery,
-    Envelope::kPassReport,      Envelope::kPrepare,         Envelope::kShardGradients,
-    Envelope::kShardDelta,      Envelope::kPrepared,        Envelope::kOutcomes,
-    Envelope::kStallReport,     Envelope::kCoordinatorHint, Envelope::kDeltaRequest,
-    Envelope::kDeltaReply,      Envelope::kSnapshotRequest, Envelope::kSnapshotReply,
-    Envelope::kCheckpointWrite, Envelope::kCheckpointAck,   Envelope::kLogRequest,
-    Envelope::kLogReply,        Envelope::kVersionReply,    Envelope::kDesiredState,
-    Envelope::kHeartbeat};
+constexpr std::array kStageMessages = {Envelope::kSubmissions,
+                                       Envelope::kSegment,
+                                       Envelope::kSegmentStored,
+                                       Envelope::kTrainingRequest,
+                                       Envelope::kStageRequest,
+                                       Envelope::kStageReply,
+                                       Envelope::kRowRead,
+                                       Envelope::kRowReadReply,
+                                       Envelope::kAttemptQuery,
+                                       Envelope::kPassReport,
+                                       Envelope::kPrepare,
+                                       Envelope::kShardGradients,
+                                       Envelope::kShardDelta,
+                                       Envelope::kPrepared,
+                                       Envelope::kOutcomes,
+                                       Envelope::kStallReport,
+                                       Envelope::kCoordinatorHint,
+                                       Envelope::kDeltaRequest,
+                                       Envelope::kDeltaReply,
+                                       Envelope::kStateTransferRequest,
+                                       Envelope::kStateTransferReply,
+                                       Envelope::kCheckpointWrite,
+                                       Envelope::kCheckpointAck,
+                                       Envelope::kLogRequest,
+                                       Envelope::kLogReply,
+                                       Envelope::kVersionReply,
+                                       Envelope::kDesiredState,
+                                       Envelope::kHeartbeat};
 
 constexpr std::array kCutKinds = {CutKind::kDelay, CutKind::kDrop, CutKind::kReset};
 

@@ -238,7 +238,7 @@ TEST(HealthTest, MissingSnapshotCopyOutlastsAnElectionAndAStalledDisk) {
     AdminClient admin(run);
     CreateSnapshot(run, admin);
     run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
-      return !message.snapshot_request().reads_checkpoint();
+      return !message.state_transfer_request().reads_checkpoint();
     });
     StartWithEmptyDisk(run, NodeId(0));
     const auto expect_unhealthy = [&](Duration duration) {

@@ -26,8 +26,8 @@ void OwnershipChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers
       return CheckCommitted(sender, message.server_status().state());
     case wire::Envelope::kDeltaReply:
       return CheckCommitted(sender, message.delta_reply().state());
-    case wire::Envelope::kSnapshotReply:
-      return CheckCommitted(sender, message.snapshot_reply().state());
+    case wire::Envelope::kStateTransferReply:
+      return CheckCommitted(sender, message.state_transfer_reply().state());
     case wire::Envelope::kCheckpointWrite:
       return CheckCommitted(sender, message.checkpoint_write().header().state());
     default:

@@ -151,8 +151,8 @@ TEST(RecoveryTest, ServerWithASlowDigestRejoinsAfterOneSnapshot) {
     std::set<uint64_t> transfer_ids;
     // The digest is the next compute job.
     run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
-      if (receiver == server && message.snapshot_reply().is_last() &&
-          transfer_ids.insert(message.snapshot_reply().transfer_id()).second) {
+      if (receiver == server && message.state_transfer_reply().is_last() &&
+          transfer_ids.insert(message.state_transfer_reply().transfer_id()).second) {
         run.cluster.GetMachine(server).compute_resume_time =
             run.scheduler.now() + 2 * run.cluster.tuning().storage.state_retention_duration;
       }
@@ -175,7 +175,7 @@ bool RejoinWithPauses(Simulation& run, int paused_copy_count, int& copy_count) {
   const NodeId server(2);
   copy_count = 0;
   run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
-    if (receiver == server && message.snapshot_reply().is_last() &&
+    if (receiver == server && message.state_transfer_reply().is_last() &&
         ++copy_count <= paused_copy_count) {
       run.cluster.Pause(server, 2 * run.cluster.tuning().storage.state_retention_duration);
     }

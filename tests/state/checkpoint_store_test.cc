@@ -52,7 +52,7 @@ class CheckpointStoreTest : public testing::Test {
   }
 
   // Returns a request for the second chunk of the new file of `state`.
-  wire::SnapshotRequest WriteTwoChunks(const wire::StateId& state) {
+  wire::StateTransferRequest WriteTwoChunks(const wire::StateId& state) {
     wire::CheckpointWrite write;
     *write.mutable_header()->mutable_state() = state;
     for (const bool is_last : {false, true}) {
@@ -63,10 +63,10 @@ class CheckpointStoreTest : public testing::Test {
       write.clear_header();
     }
     CheckpointReader reader(environment_, PartitionId(0), state, std::array{0U});
-    store_->HandleSnapshotRequest(NodeId(0), TakeReply().snapshot_request());
-    reader.HandleReply(*TakeReply().mutable_snapshot_reply());
+    store_->HandleStateTransferRequest(NodeId(0), TakeReply().state_transfer_request());
+    reader.HandleReply(*TakeReply().mutable_state_transfer_reply());
     reader.TakeChunk();
-    return TakeReply().snapshot_request();
+    return TakeReply().state_transfer_request();
   }
 
   void StartWrite(const wire::StateId& state, const std::optional<wire::StateId>& parent) {
@@ -81,11 +81,11 @@ class CheckpointStoreTest : public testing::Test {
 
   // Returns nothing if the store refuses any part.
   std::vector<std::string> ReadChunks(uint64_t version) {
-    wire::SnapshotRequest request;
+    wire::StateTransferRequest request;
     *request.mutable_state() = MakeState(version);
     for (std::vector<std::string> chunks;;) {
-      store_->HandleSnapshotRequest(NodeId(0), request);
-      const wire::SnapshotReply reply = TakeReply().snapshot_reply();
+      store_->HandleStateTransferRequest(NodeId(0), request);
+      const wire::StateTransferReply reply = TakeReply().state_transfer_reply();
       if (!reply.has_state()) return {};
       chunks.push_back(reply.chunk());
       if (reply.is_last()) return chunks;
@@ -145,17 +145,17 @@ TEST_F(CheckpointStoreTest, DamagedChunkWithdrawsTheCheckpointsThatNeedIt) {
 }
 
 TEST_F(CheckpointStoreTest, RewriteBetweenTwoReadsIsNoDamage) {
-  const wire::SnapshotRequest request = WriteTwoChunks(MakeState(10));
+  const wire::StateTransferRequest request = WriteTwoChunks(MakeState(10));
   ASSERT_TRUE(Write(MakeState(10), std::nullopt));
-  store_->HandleSnapshotRequest(NodeId(0), request);
-  EXPECT_FALSE(TakeReply().snapshot_reply().has_state());
+  store_->HandleStateTransferRequest(NodeId(0), request);
+  EXPECT_FALSE(TakeReply().state_transfer_reply().has_state());
   EXPECT_THAT(ReadChunks(30), ElementsAre("10", "20", "30"));
 }
 
 TEST_F(CheckpointStoreTest, RewriteDuringAReadIsNoDamage) {
-  const wire::SnapshotRequest request = WriteTwoChunks(MakeState(10));
+  const wire::StateTransferRequest request = WriteTwoChunks(MakeState(10));
   StartWrite(MakeState(10), std::nullopt);
-  store_->HandleSnapshotRequest(NodeId(0), request);
+  store_->HandleStateTransferRequest(NodeId(0), request);
   TakeReply();
   EXPECT_THAT(ReadChunks(30), ElementsAre("10", "20", "30"));
 }

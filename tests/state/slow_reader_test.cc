@@ -27,7 +27,7 @@ class SlowReaderTest : public testing::Test {
           replica_.partition().store().range_count(), 0);
       ASSERT_TRUE(replica_.Append(state, {}).ok());
       source_.Advance();
-      replica_.TrimHistory();
+      replica_.TrimUndoLog();
     }
   }
 
@@ -62,10 +62,10 @@ TEST_F(SlowReaderTest, ReaderThatLosesGroundRetainsABoundedHistory) {
 }
 
 TEST_F(SlowReaderTest, ReaderThatGainsGroundIsServedHoweverFarItIsBehind) {
-  wire::SnapshotRequest request;
+  wire::StateTransferRequest request;
   *request.mutable_state() = position_;
   for (int chunk = 0; chunk < 20; ++chunk) {
-    source_.HandleSnapshotRequest(NodeId(1), request);
+    source_.HandleStateTransferRequest(NodeId(1), request);
     CommitSteps(10);
   }
   environment_.TakeMessages();
@@ -77,11 +77,11 @@ TEST_F(SlowReaderTest, ReaderThatGainsGroundIsServedHoweverFarItIsBehind) {
 
 TEST_F(SlowReaderTest, SnapshotEndsOnceItsOldVersionsExceedTheSpareMemory) {
   environment_.mutable_tuning().storage.min_spare_memory_bytes = 0;
-  wire::SnapshotRequest request;
+  wire::StateTransferRequest request;
   *request.mutable_state() = position_;
   const auto receives_chunk = [&] {
-    source_.HandleSnapshotRequest(NodeId(1), request);
-    return environment_.TakeMessages().at(0).message.snapshot_reply().has_state();
+    source_.HandleStateTransferRequest(NodeId(1), request);
+    return environment_.TakeMessages().at(0).message.state_transfer_reply().has_state();
   };
   for (int chunk = 0; receives_chunk(); ++chunk) {
     ASSERT_LT(chunk, 100);

@@ -22,8 +22,9 @@ bool ReceivesDeltasAfterDigest(Duration digest_time_per_connection) {
       {runtime::MakeInitialState(network->settings())});
   StateSource source(environment, replica);
 
-  source.HandleSnapshotRequest(reader, {});
-  const wire::SnapshotReply snapshot = environment.TakeMessages().at(0).message.snapshot_reply();
+  source.HandleStateTransferRequest(reader, {});
+  const wire::StateTransferReply snapshot =
+      environment.TakeMessages().at(0).message.state_transfer_reply();
   EXPECT_TRUE(snapshot.is_last());
   wire::StateId next_state;
   next_state.set_version(snapshot.state().version() + 1);
@@ -35,7 +36,7 @@ bool ReceivesDeltasAfterDigest(Duration digest_time_per_connection) {
   const auto connection_count = static_cast<int64_t>(replica.partition().connection_count());
   environment.AdvanceTime(3s + connection_count * digest_time_per_connection);
   source.Advance();
-  replica.TrimHistory();
+  replica.TrimUndoLog();
   wire::DeltaRequest request;
   *request.mutable_after() = snapshot.state();
   source.HandleDeltaRequest(reader, request);

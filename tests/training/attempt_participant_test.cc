@@ -138,7 +138,7 @@ class SingleServerRun {
     stages_.DiscardExpiredTraces();
     ComputeSlices();
     // Directly after a commit, the workers would still be paused.
-    if (training_pass_count_ < kPassesPerAttempt) replica_.TrimHistory();
+    if (training_pass_count_ < kPassesPerAttempt) replica_.TrimUndoLog();
   }
 
   void ComputeSlices() {
