@@ -67,14 +67,14 @@ MUTATIONS = [
     ),
     (
         "commit before the previous record is published",
-        "training/coordinator_commits.cc",
-        "peers_.IsPublished(Version(head_->version())) &&",
+        "training/committer.cc",
+        "parts_.peers.IsPublished(head_version()) &&",
         "",
     ),
     (
         "acknowledge before the record is published",
-        "training/coordinator.cc",
-        " && peers_.IsPublished(version)",
+        "training/committer.cc",
+        " && parts_.peers.IsPublished(version)",
         "",
     ),
     (
@@ -117,9 +117,9 @@ MUTATIONS = [
     ),
     (
         "propose a step on an applied batch table that lags",
-        "training/coordinator.cc",
-        "log_.applied_batch_table().version() != Version(head_->version())",
-        "false",
+        "training/committer.cc",
+        "parts_.log.applied_batch_table().version() == head_version()",
+        "true",
     ),
     (
         "take a timed-out write for a successful one",

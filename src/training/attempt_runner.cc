@@ -1,0 +1,112 @@
+#include "training/attempt_runner.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace neurocut::training {
+namespace {
+
+constexpr uint32_t kMaxTimeoutScale = 16;
+
+}  // namespace
+
+bool AttemptRunner::IsHistoryFull() const {
+  return std::ranges::any_of(full_history_servers_, [this](NodeId server) {
+    return parts_.replicas.view().Contains(server);
+  });
+}
+
+void AttemptRunner::StartAttempt(AttemptPlan plan) {
+  NEUROCUT_CHECK(!attempt_ && !parts_.committer.is_committing());
+  NEUROCUT_CHECK(plan.base.state() == parts_.replicas.state());
+  parts_.replicas.AdmitServers();
+  // Training beside scoring lengthens the tail, so scorers train only when the trainers need it.
+  const bool uses_scorers =
+      parts_.environment.tuning().steps.trainer_mode == runtime::TrainerMode::kOverflow &&
+      parts_.sizer.IsLargeStep(SumSizes(plan.batches));
+  plan.id = parts_.committer.AllocateAttemptId();
+  plan.view = parts_.replicas.view();
+  plan.server_weights = weights_.EncodeWeights(plan.view, uses_scorers);
+  plan.timeout_scale = timeout_scale_;
+  plan.last_commit_time = parts_.committer.last_commit_time();
+  plan.broken_link_times = broken_link_times_;
+  plan.has_backlog = !plan.is_replay && parts_.batches.has_waiting_batches() &&
+                     std::ranges::none_of(plan.batches, &LoggedBatch::max_step_rows);
+  plan.routers = parts_.roles.training_routers();
+  std::erase_if(plan.routers, [&](NodeId router) {
+    return !plan.view.Contains(router) || parts_.environment.IsUnresponsive(router);
+  });
+  if (plan.routers.empty()) plan.routers = plan.view.ListServers();
+  for (const NodeId router : plan.routers) {
+    plan.router_positions.push_back(parts_.roles.GetPosition(router));
+  }
+  attempt_.emplace(parts_.environment, parts_.settings, std::move(plan));
+  parts_.failure_classifier.ObserveAttemptStart(parts_.replicas.view());
+}
+
+void AttemptRunner::StartPreparing(const wire::StateId* replayed_state) {
+  wire::StateId next_state;
+  next_state.set_version(parts_.committer.head().version() + 1);
+  *next_state.mutable_attempt() = attempt().plan().id;
+  if (!attempt().plan().rollback_id) parts_.replicas.ChooseJoiners();
+  attempt_->StartPreparing(replayed_state != nullptr ? *replayed_state : next_state,
+                           parts_.replicas.GetNextView());
+}
+
+void AttemptRunner::HandleMessage(NodeId sender, const wire::Envelope& message) {
+  if (attempt_) attempt_->HandleMessage(sender, message);
+}
+
+void AttemptRunner::HandleLinkFailure(NodeId peer) {
+  if (attempt_) attempt_->HandleLinkFailure(peer);
+}
+
+void AttemptRunner::HandleProgress(NodeId server, const wire::AttemptProgress& progress) {
+  if (attempt_) attempt_->HandleProgress(server, progress);
+  full_history_servers_.erase(server);
+  if (progress.is_history_full()) full_history_servers_.insert(server);
+}
+
+void AttemptRunner::ObserveCommitEnd() {
+  if (attempt_) attempt_->set_last_commit_time(parts_.committer.last_commit_time());
+}
+
+TimePoint AttemptRunner::Advance() {
+  const TimePoint deadline = attempt_.value().Advance();
+  if (const auto failure = attempt_->TakeFollowerFailure()) ExcludeFailedServers(*failure);
+  if (const uint64_t count = parts_.replicas.view_change_count();
+      std::exchange(handled_view_change_count_, count) != count) {
+    attempt_->RetainServers(parts_.replicas.GetNextView());
+  }
+  return deadline;
+}
+
+void AttemptRunner::ExcludeFailedServers(const AttemptFailure& failure) {
+  parts_.replicas.Exclude(failure.failed_servers, failure.reason);
+  parts_.committer.ObserveExclusion();
+  const TimePoint now = parts_.environment.GetTime();
+  for (const NodeId server : failure.link_ends) broken_link_times_[server] = now;
+}
+
+// The second failure in a row may mean that the timeouts are too short for this cluster.
+void AttemptRunner::ObserveFailedAttempt() {
+  if (++failed_attempt_count_ > 1) timeout_scale_ = std::min(2 * timeout_scale_, kMaxTimeoutScale);
+}
+
+void AttemptRunner::ObservePreparedStep() {
+  weights_.ObserveStep(attempt().preparation().CollectPassDurations());
+  failed_attempt_count_ = 0;
+  timeout_scale_ = std::max(1U, timeout_scale_ / 2);
+}
+
+void AttemptRunner::ResetTimeouts() {
+  timeout_scale_ = 1;
+  failed_attempt_count_ = 0;
+}
+
+void AttemptRunner::CheckInvariants() const {
+  NEUROCUT_CHECK(timeout_scale_ >= 1 && timeout_scale_ <= kMaxTimeoutScale);
+  NEUROCUT_CHECK(!attempt_ || attempt_->plan().base.state() == parts_.replicas.state());
+}
+
+}  // namespace neurocut::training

@@ -1,0 +1,43 @@
+#include "training/open_step.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace neurocut::training {
+
+bool OpenStep::IsLarge() const {
+  return batches_.size() == 1 || attempts_.attempt().passes().has_exceeded_budget() ||
+         !std::ranges::all_of(batches_, &std::string::empty, &LoggedBatch::rejection);
+}
+
+void OpenStep::TakeBatches(uint64_t max_size) {
+  NEUROCUT_CHECK(empty());
+  batches_ = queue_.TakeBatches(max_size);
+}
+
+void OpenStep::AnswerBatches() {
+  for (const LoggedBatch& batch : batches_) queue_.AnswerBatch(batch);
+  batches_.clear();
+}
+
+void OpenStep::ReturnBatches() { queue_.ReturnBatches(std::exchange(batches_, {})); }
+
+void OpenStep::Withdraw() {
+  start_time_ = kDistantPast;
+  attempts_.DiscardAttempt();
+  ReturnBatches();
+}
+
+void OpenStep::ExpireSegments() {
+  for (LoggedBatch& batch : batches_) batch.last_version = Version();
+}
+
+void OpenStep::RenewSegments(Version next_version) {
+  if (std::ranges::min_element(batches_, {}, &LoggedBatch::last_version)->last_version <=
+      next_version) {
+    Withdraw();  // A renewal has failed, so the gateway must write the batch again.
+  }
+  renewer_.RenewSegments(batches_, next_version);
+}
+
+}  // namespace neurocut::training

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "training/attempt_runner.h"
+#include "training/batch_queue.h"
+#include "training/segment_renewer.h"
+
+namespace neurocut::training {
+
+// Owns the batches of the next step that is not empty, from the queue until they are answered or
+// returned to it. They outlast failed attempts, empty steps and replays.
+class OpenStep {
+ public:
+  // The arguments must outlive this object.
+  OpenStep(runtime::Environment& environment, replication::LogReplica& log, BatchQueue& queue,
+           AttemptRunner& attempts)
+      : queue_(queue), attempts_(attempts), renewer_(environment, log) {}
+
+  bool empty() const { return batches_.empty(); }
+  // Valid until the step is empty again.
+  std::span<LoggedBatch> batches() { return batches_; }
+  std::span<const LoggedBatch> batches() const { return batches_; }
+  // Of the last step, also an empty one. kDistantPast if that was withdrawn.
+  TimePoint start_time() const { return start_time_; }
+  void set_start_time(TimePoint time) { start_time_ = time; }
+  // Whether the step cannot be split, or would be split without knowing which batch is the large
+  // one. One with a rejected batch may take several attempts. Requires an attempt.
+  bool IsLarge() const;
+
+  // Requires empty(). `max_size` is in standard rows.
+  void TakeBatches(uint64_t max_size);
+  // Both end the step. No attempt may be using the batches.
+  void AnswerBatches();
+  void ReturnBatches();
+  // Discards the attempt and returns the batches. The next step does not wait for the interval.
+  void Withdraw();
+  // Makes the gateways write the batches again once they have been returned.
+  void ExpireSegments();
+
+  // Called before the empty step of `next_version`. Withdraws the step if a segment expires there.
+  void RenewSegments(Version next_version);
+  void HandleSegmentStored(NodeId controller, const wire::SegmentId& id) {
+    renewer_.HandleStored(controller, id, batches_);
+  }
+  TimePoint AdvanceRenewals() { return renewer_.Advance(batches_); }
+
+ private:
+  BatchQueue& queue_;
+  AttemptRunner& attempts_;
+  SegmentRenewer renewer_;
+  std::vector<LoggedBatch> batches_;
+  TimePoint start_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::training
