@@ -91,6 +91,12 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--shape", options.shape, "The numbers of partitions and replicas")
       ->check(CLI::Range(1, 1000));
   app.add_flag("--admin", options.has_admin_actions, "Add random admin actions");
+  const std::map<std::string, simulation::NoiseExtent> noise_extents = {
+      {"faults", simulation::NoiseExtent::kFaults}, {"always", simulation::NoiseExtent::kAlways}};
+  app.add_option_function<std::string>(
+         "--noise", [&](const std::string& name) { options.noise = noise_extents.at(name); },
+         "Stall hosts and links beside the random faults, or during the whole run")
+      ->check(CLI::IsMember(noise_extents));
   CLI::Option* trace =
       app.add_flag("--trace", is_tracing, "Print faults, logs, commits and replies")
           ->excludes(count);

@@ -2,6 +2,7 @@
 
 #include "tests/simulation/admin_client.h"
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/noisy_hosts.h"
 #include "tests/simulation/partial_faults.h"
 
 namespace neurocut::simulation {
@@ -86,6 +87,17 @@ void DrawAdminLimits(Scheduler& source, ClusterOptions& options) {
   options.snapshot_budget_bytes = source.DrawElement(std::array{0, 0, 20'000, 2'000});
   options.tuning.storage.min_spare_memory_bytes =
       source.DrawElement(std::array{1 << 30, 1 << 30, 2'000, 0});
+}
+
+// These clusters have few hosts and messages, so the rare stalls are made common.
+NoiseOptions DrawNoiseOptions(Scheduler& source) {
+  NoiseOptions options;
+  options.min_quantile = source.DrawElement(std::array{0.5, 0.95, 0.98, 0.99});
+  options.mean_steal_lifetime = source.DrawDuration(4s, 60s);
+  options.bulk_link_stall_probability = source.DrawElement(std::array{1e-3, 1e-2});
+  options.link_stall_probability = source.DrawElement(std::array{1e-5, 1e-4, 1e-3});
+  if (source.random().DrawBool(0.3)) options.gateways = options.servers;
+  return options;
 }
 
 void ExpectRollbackToOldestSnapshot(AdminClient& admin) {
@@ -217,7 +229,12 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
     admin.StartRandomRequests(scheduler.DrawDuration(1s, 8s), scheduler.now() + fault_duration);
   }
   FaultInjector faults(simulation, fault_duration);
+  std::optional<NoisyHosts> noise;
+  if (options.noise != NoiseExtent::kNone) {
+    noise.emplace(scheduler, simulation.cluster, DrawNoiseOptions(source), seed);
+  }
   scheduler.RunFor(fault_duration);
+  if (noise && options.noise == NoiseExtent::kFaults) noise->Stop();
   scheduler.Trace("phase: no new faults");
   if (options.has_admin_actions) {
     admin.FinishRequests();

@@ -12,6 +12,13 @@
 
 namespace neurocut::simulation {
 
+// The part of a run in which hosts and links stall; see NoisyHosts.
+enum class NoiseExtent {
+  kNone,
+  kFaults,  // Beside the random faults.
+  kAlways,  // Also while progress is expected, which the protocol does not guarantee.
+};
+
 struct RunOptions {
   std::FILE* trace_file = nullptr;
   bool traces_messages = false;
@@ -21,6 +28,7 @@ struct RunOptions {
   // Adds random admin actions during the random and the partial faults, and a rollback to the
   // oldest snapshot between those.
   bool has_admin_actions = false;
+  NoiseExtent noise = NoiseExtent::kNone;
   // Called before the first event.
   std::function<void(Simulation&)> plant_bug;
 };

@@ -148,6 +148,12 @@ void SimulatedCluster::Pause(NodeId node, Duration duration) {
   if (IsUp(node)) processes_[node.value()]->Pause(duration);
 }
 
+void SimulatedCluster::StallHost(NodeId node, Duration duration) {
+  Machine& machine = GetMachine(node);
+  machine.stall_end_time = std::max(machine.stall_end_time, scheduler_.now()) + duration;
+  if (machine.cpu) machine.cpu->AddStall(duration);
+}
+
 void SimulatedCluster::CallGateway(NodeId gateway,
                                    std::move_only_function<void(runtime::GatewayService&)> call) {
   if (!IsUp(gateway)) return;

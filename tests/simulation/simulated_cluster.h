@@ -81,6 +81,9 @@ class SimulatedCluster final : private ProcessHost {
   // Starts a node that is down now, before its downtime has ended.
   void Start(NodeId node);
   void Pause(NodeId node, Duration duration);
+  // Stops the event loop and the network thread of any process of `node`. Unlike after Pause, its
+  // jobs and its member of the register go on.
+  void StallHost(NodeId node, Duration duration);
   // Runs `call` on the gateway's thread. If the gateway is down or dies, handlers are never called.
   void CallGateway(NodeId gateway, std::move_only_function<void(runtime::GatewayService&)> call);
   // Hands `message` to `receiver` at once, bypassing the network and the interceptor.

@@ -57,6 +57,10 @@ TimePoint SimulatedCpu::ChargeMessage(Thread thread, uint64_t byte_count) {
       thread, cost.per_message + ScaleDuration(Duration(byte_count), cost.nanoseconds_per_byte));
 }
 
+void SimulatedCpu::AddStall(Duration duration) {
+  for (Core& core : cores_) core.idle_time = std::max(core.idle_time, scheduler_.now()) + duration;
+}
+
 Duration SimulatedCpu::GetWorkCost(const runtime::WorkCounters& work) const {
   return ScaleDuration(Duration(work.visit_count), costs_.nanoseconds_per_visit) +
          ScaleDuration(Duration(work.gradient_count), costs_.nanoseconds_per_gradient) +

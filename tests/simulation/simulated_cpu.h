@@ -27,11 +27,14 @@ class SimulatedCpu {
 
   // The factor by which this machine multiplies every cost.
   double slowdown() const { return slowdown_; }
+  const CpuUsage& usage() const { return usage_; }
   CpuUsage TakeUsage() { return std::exchange(usage_, {}); }
 
   // These two return the time at which `thread` has done the charged work.
   TimePoint ChargeTime(Thread thread, Duration cost);
   TimePoint ChargeMessage(Thread thread, uint64_t byte_count);
+  // Takes `duration` from every core, after the work that it has been charged.
+  void AddStall(Duration duration);
   // Charges the event loop.
   void ChargeWork(const runtime::WorkCounters& work);
   // The time at which the event loop has done its charges and, without stalls, `uncharged_work`.

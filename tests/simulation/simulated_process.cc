@@ -63,6 +63,10 @@ void SimulatedProcess::RequestIteration() {
 }
 
 void SimulatedProcess::RunIteration() {
+  if (scheduler_.now() < machine_.stall_end_time) {
+    return ScheduleWhileAlive(machine_.stall_end_time,
+                              [](SimulatedProcess& process) { process.RunIteration(); });
+  }
   is_in_iteration_ = true;
   // The wakeup, and any stall, precede the node's first clock reading.
   if (machine_.cpu) machine_.cpu->ChargeTime(Thread::kEventLoop, 0ns);

@@ -21,6 +21,7 @@ struct Machine {
   Duration max_disk_job_duration = 4ms;
   int cpu_slowdown = 1;
   int disk_slowdown = 1;
+  TimePoint stall_end_time = kDistantPast;  // The host runs no event loop until then.
   // Disk jobs hang until these times.
   TimePoint write_resume_time = kDistantPast;
   TimePoint read_resume_time = kDistantPast;
