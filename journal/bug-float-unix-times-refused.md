@@ -8,3 +8,5 @@
 `1.71194E+12` can be off by over an hour, and stays refused. A minute above 59 is now refused too.
 
 **Test.** `test_a_unix_time_may_have_float_notation` in `tests/system/test_value_spellings.py` fails with d6211c7.
+
+[Declared inputs](declared-inputs.md) later replaced this rule.

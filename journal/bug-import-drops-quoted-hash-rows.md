@@ -13,3 +13,5 @@ Found by a model testing `import`.
 - **Cost.** If the first column is ignored, a row can no longer be commented out. If spaces are the delimiter too, prose with two numbers is refused.
 - **Error values.** A row whose first id is `#SPILL!` or `#NV` was a comment too. The list of such values now has the newer English ones and a few translations.
   Other translations are still comments, which is the expected failure of `test_spreadsheet_error_value_is_no_comment`.
+
+[Declared inputs](declared-inputs.md) later replaced the list of error values.

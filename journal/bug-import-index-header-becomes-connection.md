@@ -10,3 +10,5 @@ A frame of only integers gives the same bytes as a valid edge list, and is still
 **Test.** `ColumnIndicesAboveFloatsAreRefused`. The integer case of `test_default_pandas_header_is_no_connection` is an expected failure.
 
 **Cost.** A file that really starts with those two rows needs a header.
+
+[Declared inputs](declared-inputs.md) later replaced this rule.

@@ -10,3 +10,5 @@ Ids that all round to one value, such as 1,000,000 to 1,000,004, look like R's e
 **Test.** `RoundedIdsAreRefused`. The case of 5 ids in `test_rounded_ids_do_not_merge_neurons` is an expected failure.
 
 **Cost.** A file whose only longest ids are exactly `1e+05` and `2e+05` must spell them as integers.
+
+[Declared inputs](declared-inputs.md) later replaced this rule.

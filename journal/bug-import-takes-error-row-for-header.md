@@ -7,3 +7,5 @@ Found by a model testing the file commands.
 - **Fix.** A listed spreadsheet error value makes it a row, which is then refused.
 - **Test.** `test_spreadsheet_error_values_are_no_header`.
 - **Cost.** A column may not have such a name.
+
+[Declared inputs](declared-inputs.md) later replaced the list of error values.

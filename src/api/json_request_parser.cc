@@ -10,6 +10,7 @@
 #include "api/http/json_reader.h"
 #include "api/request_builder.h"
 #include "api/row_key_json.h"
+#include "model/timestamps.h"
 #include "runtime/producer_metadata.h"
 
 namespace neurocut::api {
@@ -234,10 +235,13 @@ class OnDemandParser final : public JsonRequestParser {
       }
       const model::Field& field = builder_.fields()[field_index];
       position = field_index + 1;
+      const bool is_unquoted_time =
+          field.is_timestamp && !GetToken(member.value()).starts_with('"');
       std::string_view text;
       if (const Status status = ReadScalarText(member.value(), text); !status.ok()) {
         return AddContext(status, "field " + QuoteExcerpt(field.name));
       }
+      if (is_unquoted_time) text = model::ExpandJsonTime(text, time_buffer_);
       return builder_.SetField(field, text);
     }));
     return builder_.FinishRow();
@@ -269,6 +273,7 @@ class OnDemandParser final : public JsonRequestParser {
   }
 
   simdjson::ondemand::parser parser_;
+  std::string time_buffer_;
   RequestBuilder builder_;
   std::vector<RawKey> raw_keys_;  // By field index.
   // Entry 0 is the field that came first in the last transaction, and entry i + 1 the field that

@@ -74,11 +74,12 @@ StatusOr<std::string_view> CanonicalizeFloat(std::string_view text, const FloatT
     // Not rounded to float64, because an id such as "1234567890.1609459201" needs all its digits.
     const std::string_view canonical = text.substr(0, text.find_last_not_of('0') + 1);
     if (canonical.size() == text.size() || !rules.refuses_trailing_zeros) return canonical;
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the category {0:.40} may be the number {1:.40}, or a version or code that "
-                     "differs from it; list the field in the model file under features.decimal if "
-                     "they are equal, or under features.verbatim if they differ",
-                     text, canonical);
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "the category \"{0:.40}\" may be the number {1:.40}, or a version or code that "
+        "differs from it; list the field in the model file under features.decimal if "
+        "they are equal, or under features.verbatim if they differ",
+        text, canonical);
   }
   double value = 0;
   if (std::from_chars(text.begin(), text.end(), value).ec != std::errc()) return text;

@@ -36,6 +36,7 @@ uint64_t HashBucket(const Field& field, double value) {
 
 StatusOr<std::string_view> CanonicalizeText(const Field& field, std::string_view text,
                                             std::string& buffer) {
+  if (field.is_timestamp) RETURN_IF_ERROR(CheckTimeDigits(text));
   if (!field.is_canonical) return text;
   return field.is_timestamp ? CanonicalizeTimestamp(text, buffer)
                             : CanonicalizeCategory(text, buffer, field.category_rules);

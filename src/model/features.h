@@ -35,7 +35,7 @@ struct Field {
 };
 
 // Returns the form in which a category or timestamp is encoded. It is empty for a missing value,
-// and may refer to `text` or `buffer`. Fails like CanonicalizeCategory and CanonicalizeTimestamp.
+// and may refer to `text` or `buffer`. Fails like CanonicalizeCategory and CheckTimeDigits.
 StatusOr<std::string_view> CanonicalizeText(const Field& field, std::string_view text,
                                             std::string& buffer);
 

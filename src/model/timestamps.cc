@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <charconv>
 #include <chrono>
-#include <cmath>
 
 #include "model/categories.h"
 
@@ -69,8 +68,15 @@ std::optional<TimeOfWeek> ParseUnixTime(std::string_view text) {
   });
 }
 
-bool HasShortSignificand(std::string_view text) {
-  return text.find_first_of("Ee") <= std::string_view("1.71194").size();
+bool OmitsSeconds(std::string_view text) {
+  const size_t exponent_offset = std::min(text.find('e'), text.find('E'));
+  if (exponent_offset == std::string_view::npos) return false;
+  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
+  const std::optional<double> seconds = ParseUnixSeconds({stripped.data(), stripped.size()});
+  if (!seconds) return false;
+  std::string_view significand = text.substr(0, exponent_offset);
+  significand.remove_prefix(significand.find_first_of("123456789"));
+  return std::ranges::count_if(significand, absl::ascii_isdigit) < (*seconds < 1e9 ? 9 : 10);
 }
 
 }  // namespace
@@ -78,23 +84,30 @@ bool HasShortSignificand(std::string_view text) {
 StatusOr<std::string_view> CanonicalizeTimestamp(std::string_view text, std::string& buffer) {
   StatusOr<std::string_view> canonical = CanonicalizeCategory(text, buffer);
   if (canonical.ok() || !ParseUnixTime(text)) return canonical;
-  // Python writes exact numbers with an exponent from 1e+16 on, so nanoseconds may be this short.
-  if (HasShortSignificand(text) && !text.ends_with("e+18")) {
-    return MakeError(
-        StatusCode::kInvalidArgument,
-        "the Unix time has at most 6 digits, which do not determine the hour; save the "
-        "column with all its digits");
-  }
   double ticks = 0;
   std::from_chars(text.begin(), text.end(), ticks);
   buffer = std::to_string(static_cast<int64_t>(ticks));
   return buffer;
 }
 
-TimePrecision ClassifyTimePrecision(std::string_view text) {
-  if (!HasShortSignificand(text)) return TimePrecision::kFull;
-  return std::fmod(ParseUnixSeconds(text).value_or(0), 900) == 0 ? TimePrecision::kUnknown
-                                                                 : TimePrecision::kLikelyRounded;
+Status CheckTimeDigits(std::string_view text) {
+  if (!OmitsSeconds(text)) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the digits of the Unix time {:.40} do not reach seconds, so it may be rounded "
+                   "to another hour; write it with all its digits",
+                   text);
+}
+
+std::string_view ExpandExactTime(std::string_view text, std::string& buffer) {
+  return OmitsSeconds(text) ? CanonicalizeTimestamp(text, buffer).value_or(text) : text;
+}
+
+std::string_view ExpandJsonTime(std::string_view number, std::string& buffer) {
+  // Java writes 1.711944E9, and other libraries a signed exponent from 1e+15 on at the earliest. A
+  // smaller signed exponent comes from printf or an ostream, which round.
+  double ticks = 0;
+  if (number.contains('+')) std::from_chars(number.begin(), number.end(), ticks);
+  return !number.contains('+') || ticks >= 1e15 ? ExpandExactTime(number, buffer) : number;
 }
 
 StatusOr<TimeOfWeek> ParseTimeOfWeek(std::string_view text) {

@@ -17,20 +17,20 @@ struct TimeOfWeek {
   bool operator==(const TimeOfWeek&) const = default;
 };
 
-// Like CanonicalizeCategory, but a Unix time in float notation becomes an integer, unless it has
-// only the 6 digits of %g or a spreadsheet, as in 1.71194e+09, which do not determine the hour.
+// Like CanonicalizeCategory, but a Unix time in float notation becomes an integer.
 StatusOr<std::string_view> CanonicalizeTimestamp(std::string_view text, std::string& buffer);
 
-enum class TimePrecision {
-  kFull,
-  // A Unix time with an exponent and at most 6 digits, such as 1.71194E9 or 1.71194e+18. Java and
-  // pandas write one exact second in 10,000 like that, so a single value proves nothing.
-  kLikelyRounded,
-  kUnknown,  // Such a time at a whole quarter of an hour, as exact dates and hours often are.
-};
+// Fails with kInvalidArgument for a Unix time with an exponent whose digits do not reach seconds.
+// 1.711944e+09 is exact from one program, and rounded to 1,000 seconds from another.
+Status CheckTimeDigits(std::string_view text);
 
-// For a valid timestamp, before it is canonicalized.
-TimePrecision ClassifyTimePrecision(std::string_view text);
+// For a `text` that is known to be exact: returns a spelling that passes CheckTimeDigits. The
+// result may refer to either argument.
+std::string_view ExpandExactTime(std::string_view text, std::string& buffer);
+
+// Like ExpandExactTime for a JSON number, if it has the notation of a JSON library, which prints
+// the shortest digits that preserve a float64. Any other is returned unchanged.
+std::string_view ExpandJsonTime(std::string_view number, std::string& buffer);
 
 // Accepts an ISO 8601 date or date-time, which is read as written, whatever its UTC offset. Also
 // accepts a Unix time from 1985 to 2128 in seconds, milliseconds, microseconds or nanoseconds,

@@ -168,6 +168,27 @@ TEST(QuantileScaleTest, PositionsAscendAndAreCentredForAnyDistribution) {
   }
 }
 
+TEST(TimestampTest, DigitsMustReachSecondsUnlessTheTimeIsExact) {
+  for (const char* text : {"1.711944000e+09", "1.711944001E9", "9.87654321e+08", "1711944000e3",
+                           "1.711944000123e+18", "1711944000", "1e+05", "Tuesday"}) {
+    EXPECT_TRUE(CheckTimeDigits(text).ok()) << text;
+  }
+  EXPECT_FALSE(CheckTimeDigits(" 1.71194E9 ").ok());
+  for (const auto& [text, integer, is_json_notation] :
+       {std::tuple("1.71194E9", "1711940000", true),
+        {"1.7119368e18", "1711936800000000000", true},
+        {"1.7119368e+18", "1711936800000000000", true},
+        {"1.711944E+15", "1711944000000000", true},
+        {"1.711944e+09", "1711944000", false},
+        {"1.71194401e+12", "1711944010000", false},
+        {"0.001711944e+12", "1711944000", false}}) {
+    std::string buffer;
+    EXPECT_FALSE(CheckTimeDigits(text).ok()) << text;
+    EXPECT_EQ(ExpandExactTime(text, buffer), integer);
+    EXPECT_EQ(ExpandJsonTime(text, buffer), is_json_notation ? integer : text);
+  }
+}
+
 TEST(TimestampTest, AcceptsIsoAndUnixTimes) {
   for (const char* text :
        {"2024-03-31 10:15", "2024-03-31T10:15:00.123+09:00", "2024-03-31T10:15:00Z",

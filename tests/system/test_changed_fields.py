@@ -11,7 +11,6 @@ from harness.processes import run_neurocut
 from harness.tables import RowsLearnedTwiceError, check_row_count, make_table, write_table
 from harness.workload import PAYMENT_MODEL
 from test_train_once import Trainer
-from test_value_spellings import ValueMisreadError
 
 ROWS = [
     row | {"time": 1_711_944_000 + 7 * index} for index, row in enumerate(make_table("rows", 3000))
@@ -247,10 +246,3 @@ def test_booleans_of_postgresql_are_learned_once_in_both_formats(trainer):
     trainer.path = trainer.path.with_suffix(".jsonl")
     trainer.train_rows(rows, check=False)
     check_row_count(trainer.count_applied_rows(), len(rows))
-
-
-@pytest.mark.xfail(strict=True, raises=ValueMisreadError, reason="stored models distinguish them")
-def test_booleans_of_postgresql_get_one_score_in_both_formats(trainer):
-    reply = trainer.cluster.get_gateway().score_rows([{"terminal": "f"}, {"terminal": False}])
-    if len(set(reply["logits"])) > 1:
-        raise ValueMisreadError

@@ -10,19 +10,10 @@ import pytest
 from harness.processes import get_error_output, run_neurocut
 
 
-class NetworkMisreadError(Exception):
-    """The cause of an expected failure, as distinct from a failed set-up."""
-
-
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=NetworkMisreadError, reason="the bytes equal those of a valid file"
-)
-
-
-def import_layer_sizes(path):
+def import_layer_sizes(path, **options):
     """Returns None if `path` is refused."""
     network = path.with_suffix(".network")
-    if run_neurocut("import", path, output=network, check=False).returncode == 1:
+    if run_neurocut("import", path, output=network, check=False, **options).returncode == 1:
         return None
     return tomllib.loads((network / "model.toml").read_text())["network"]["layer_sizes"]
 
@@ -32,8 +23,7 @@ def check_layer_sizes_or_refusal(path, edges):
     pd.DataFrame(edges, columns=["source", "target", "weight"]).to_csv(reference_path, index=False)
     expected_sizes = import_layer_sizes(reference_path)
     assert expected_sizes
-    if (sizes := import_layer_sizes(path)) not in (None, expected_sizes):
-        raise NetworkMisreadError(f"layer_sizes is {sizes}, not {expected_sizes}")
+    assert import_layer_sizes(path) in (None, expected_sizes)
 
 
 def test_matrices_must_agree_on_a_layers_size(tmp_path):
@@ -64,15 +54,23 @@ def test_calibrated_threshold_follows_the_bias(tmp_path):
     assert thresholds[1] == pytest.approx(thresholds[0] - 1, abs=1e-4)
 
 
-@pytest.mark.parametrize("weight", [3.0, pytest.param(3, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("weight", [3.0, 3])
 def test_default_pandas_header_is_no_connection(tmp_path, weight):
     path = tmp_path / "edges.csv"
     edges = [(5, 9, weight), (6, 9, weight)]
     pd.DataFrame(edges).to_csv(path, index=False)
     check_layer_sizes_or_refusal(path, edges)
+    assert import_layer_sizes(path, index_row="header") == [7, 1]
 
 
-@pytest.mark.parametrize("input_count", [50, pytest.param(5, marks=KNOWN_ISSUE)])
+def test_ids_that_r_abbreviates_can_be_declared_exact(tmp_path):
+    path = tmp_path / "edges.csv"
+    path.write_text("1,1e+05,0.5\n1,2e+05,0.5\n")
+    assert import_layer_sizes(path) is None
+    assert import_layer_sizes(path, exact_ids=True) == [2, 2]
+
+
+@pytest.mark.parametrize("input_count", [50, 5])
 def test_rounded_ids_do_not_merge_neurons(tmp_path, input_count):
     path = tmp_path / "edges.txt"
     edges = [(1_000_000 + index, 1 + index, 0.5) for index in range(input_count)]
@@ -81,14 +79,11 @@ def test_rounded_ids_do_not_merge_neurons(tmp_path, input_count):
     check_layer_sizes_or_refusal(path, edges)
 
 
-@pytest.mark.parametrize(
-    "error_value", ["#SPILL!", "#NV", pytest.param("#PUUTTUU!", marks=KNOWN_ISSUE)]
-)
+@pytest.mark.parametrize("error_value", ["#SPILL!", "#NV", "#PUUTTUU!"])
 def test_spreadsheet_error_value_is_no_comment(tmp_path, error_value):
     path = tmp_path / "edges.csv"
     path.write_text(f"source,target,weight\n1,3,0.5\n{error_value},3,0.25\n")
-    if import_layer_sizes(path):
-        raise NetworkMisreadError
+    assert import_layer_sizes(path) is None
 
 
 def test_spreadsheet_error_values_are_no_header(tmp_path):

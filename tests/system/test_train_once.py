@@ -14,7 +14,6 @@ import pytest
 from harness.processes import TIMEOUT_SECONDS, build_command
 from harness.tables import (
     NewRowsRefusedError,
-    NewRowsSkippedError,
     RowsLearnedTwiceError,
     check_row_count,
     invert_labels,
@@ -569,9 +568,7 @@ def test_a_recurring_sequence_of_sales_without_ids_is_applied(trainer):
     assert trainer.count_applied_rows() == 200
 
 
-@pytest.mark.xfail(strict=True, raises=NewRowsSkippedError, reason="it is valid CSV of one row")
 def test_rows_between_two_stray_quotes_are_learned_or_refused(trainer):
     trainer.path.write_text('amount|fraud|memo\n1|0|"Happy\n2|1|rent\n3|0|TV 32"\n')
     result = trainer.train_file(trainer.path, check=False)
-    if result.returncode == 0 and trainer.count_applied_rows() < 3:
-        raise NewRowsSkippedError
+    assert (result.returncode, trainer.count_applied_rows()) == (1, 0)

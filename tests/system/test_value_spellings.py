@@ -12,10 +12,6 @@ USUAL_VALUES = {"version": "2.5", "authentication": "pin"}
 TIMED_MODEL = '[features]\ntimestamps = ["time"]\n[network]\nneurons = 5_000\n'
 
 
-class ValueMisreadError(Exception):
-    """The cause of an expected failure, as distinct from a failed set-up."""
-
-
 def make_rows(risky_rate):
     generator = random.Random(1)
     rows = []
@@ -56,6 +52,9 @@ def test_train_refuses_values_that_the_model_merges(start_cluster, tmp_path, fie
     result = cluster.run_client("train", path, label="fraud", check=False)
     assert result.returncode == 1
     assert f'"{PAIRS[field][0]}"' in result.stderr.splitlines()[-1]
+    if field == "version":
+        model.write_text(text + 'decimal = ["version"]\n')
+        cluster = start_cluster(model=model, servers=1)
     result = cluster.run_client("train", path, label="fraud", merge_spellings=True)
     assert "Applied 3000 rows" in result.stdout
 
@@ -73,17 +72,18 @@ def test_a_unix_time_may_have_float_notation(start_cluster, tmp_path):
     rows = [{"time": second, "fraud": index % 2} for index, second in enumerate(seconds)]
     cluster.run_client("train", write_table(tmp_path / "rows.csv", rows), label="fraud")
     path = write_table(tmp_path / "rows.csv", [row | {"time": row["time"] * 1e9} for row in rows])
-    assert "Skipped 200 rows" in cluster.run_client("train", path, label="fraud").stdout
+    result = cluster.run_client("train", path, label="fraud", exact_times=True, check=False)
+    assert "Skipped 200 rows" in result.stdout
     assert tomllib.loads(run_neurocut("draft", path, label="fraud").stdout)["features"][
         "timestamps"
     ]
 
-    times = [1_711_936_800, 1.7119368e18, "1.711937e+12"]
+    times = [1_711_936_800, 1.7119368e18, "1.711937000e+12"]
     (score,) = set(gateway.score_rows([{"time": time} for time in times])["scores"])
     tensor = {"name": "time", "shape": [1], "datatype": "FP64", "data": [1.7119368e18]}
     reply = gateway.fetch_json("/v2/models/fraud/infer", {"inputs": [tensor]})
     assert reply["outputs"][0]["data"] == [score]
-    for time in "1.71194E+12", "1.71194e+09", "2024-03-31T10:99":
+    for time in "1.71194E+12", "1.71194e+09", "1.711944e+09", "1.71194E9", "2024-03-31T10:99":
         body = {"transactions": [{"time": time}]}
         assert gateway.send_until_decided("/v1/score", body).status_code == 400
 
@@ -92,41 +92,39 @@ def test_a_column_of_rounded_unix_times_is_refused(start_cluster, tmp_path):
     model = tmp_path / "timed.toml"
     model.write_text(TIMED_MODEL)
     cluster = start_cluster(model=model, servers=1)
-    # 1.71198e9 and 1.71207e9 are whole hours.
-    for significands, is_refused in [
-        (["1.71198", "1.71194", "1.71194", "1.71195"], True),
-        (["1.71194", "1.71194", "1.711940001", "1.71195"], False),
-        (["1.71198", "1.71207"], False),
-    ]:
-        for exponent in "E9", "e+18":
-            rows = [{"time": significand + exponent} for significand in significands]
-            result = cluster.run_client(
-                "score", write_table(tmp_path / "rows.csv", rows), check=False
-            )
-            assert (result.returncode, "at most 6 digits" in result.stderr) == (
-                is_refused,
-                is_refused,
-            )
+    for exponent in "E9", "e+18":
+        rows = [{"time": significand + exponent} for significand in ("1.711940001", "1.71194")]
+        path = write_table(tmp_path / "rows.csv", rows)
+        result = cluster.run_client("score", path, check=False)
+        assert (result.returncode, "--exact-times" in result.stderr) == (1, True)
+        assert len(cluster.run_client("score", path, exact_times=True).stdout.splitlines()) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=ValueMisreadError, reason="an exact time has the same text")
 def test_a_single_rounded_unix_time_is_refused(start_cluster, tmp_path):
     model = tmp_path / "timed.toml"
     model.write_text(TIMED_MODEL)
     gateway = start_cluster(model=model, servers=1).get_gateway()
     body = {"transactions": [{"time": f"{1_711_944_000e9:g}"}]}
-    if gateway.send_until_decided("/v1/score", body).status_code == 200:
-        raise ValueMisreadError
+    assert gateway.send_until_decided("/v1/score", body).status_code == 400
 
 
-@pytest.mark.xfail(strict=True, raises=ValueMisreadError, reason="they may spell one number")
-def test_versions_in_http_batches_stay_distinct_or_are_refused(start_cluster):
+def test_versions_in_http_batches_are_refused(start_cluster):
     gateway = start_cluster(servers=1).get_gateway()
     rows = [{"terminal": version} for version in PAIRS["version"]]
     batch = {"producer_id": "feed", "sequence": 0, "transactions": rows, "labels": [1, 0]}
-    status_code = gateway.send_until_decided("/v1/train", batch).status_code
-    if status_code == 200 and len(set(gateway.score_rows(rows)["scores"])) == 1:
-        raise ValueMisreadError
+    response = gateway.send_until_decided("/v1/train", batch)
+    assert (response.status_code, "features.verbatim" in response.text) == (400, True)
+    tensor = {"name": "terminal", "shape": [1], "datatype": "BYTES", "data": ["1.10"]}
+    response = gateway.send_until_decided("/v2/models/fraud/infer", {"inputs": [tensor]})
+    assert (response.status_code, "features.verbatim" in response.text) == (400, True)
+
+
+def test_booleans_of_postgresql_get_one_score_in_both_formats(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+    rows = [{"terminal": value} for value in ("t", "f", True, False)]
+    batch = {"producer_id": "feed", "sequence": 0, "transactions": rows[:2], "labels": [1, 0]}
+    logits = gateway.score_rows(rows, min_version=gateway.train_batch(batch)["version"])["logits"]
+    assert logits[0] == logits[2] != logits[1] == logits[3]
 
 
 def test_files_have_more_absent_markers_than_requests(start_cluster, tmp_path):

@@ -11,6 +11,7 @@
 #include "api/http/json_text.h"
 #include "base/bytes.h"
 #include "model/categories.h"
+#include "model/timestamps.h"
 
 namespace neurocut::api {
 namespace {
@@ -84,7 +85,8 @@ class ElementReader {
     if (tensor_.datatype.kind != kFloat || text.empty()) return text;
     if (tensor_.datatype.element_bytes == sizeof(float)) return FormatFloatCategory<float>(text);
     // A float64 determines the hour in every unit.
-    return field.is_timestamp ? text : FormatFloatCategory<double>(text);
+    return field.is_timestamp ? model::ExpandExactTime(text, time_buffer_)
+                              : FormatFloatCategory<double>(text);
   }
 
  private:
@@ -104,6 +106,7 @@ class ElementReader {
   const Tensor& tensor_;
   ByteReader reader_;
   std::array<char, 32> text_{};
+  std::string time_buffer_;
 };
 
 Status AddTensorContext(const Status& status, const Tensor& tensor) {

@@ -16,6 +16,10 @@ void AddNumberFormatOptions(CLI::App& command, TableOptions& table) {
       .add_flag("--decimal-point", table.has_decimal_point,
                 "In a file with semicolons, 1.234 is a fraction and not 1234")
       ->excludes(decimal_comma);
+  command.add_flag("--exact-times", table.has_exact_times,
+                   "A Unix time such as 1.711944e+09 omits only zeros, and is not rounded");
+  command.add_flag("--quoted-line-breaks", table.has_quoted_line_breaks,
+                   "A quoted cell may have lines that look like rows");
 }
 
 CLI::Option* AddLabelOptions(CLI::App& command, TableOptions& table) {

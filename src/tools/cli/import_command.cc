@@ -89,8 +89,19 @@ void AddImportCommand(CLI::App& app) {
   command.add_option("--inputs", options.min_input_count, "Pad the input layer to this size");
   command.add_flag("--renumber-inputs", options.renumbers_inputs,
                    "Number the inputs from 0, and do not keep their ids as request indices");
-  command.add_flag("--allow-missing-line-feed", options.allows_missing_line_feed,
+  command.add_flag("--allow-missing-line-feed", options.declarations.allows_missing_line_feed,
                    "Accept a last line without a line feed, which otherwise counts as truncated");
+  command.add_flag("--exact-ids", options.declarations.has_exact_ids,
+                   "An id such as 1e+05 omits only zeros, and is not rounded");
+  command
+      .add_option_function<std::string>(
+          "--index-row",
+          [&options](const std::string& value) {
+            options.declarations.index_row =
+                value == "header" ? IndexRow::kHeader : IndexRow::kData;
+          },
+          "What a first line 0,1,2 is")
+      ->check(CLI::IsMember({"header", "data"}));
   SetCommandAction(command, [arguments] { return RunImport(*arguments); });
 }
 

@@ -51,8 +51,7 @@ class Importer {
     // By column.
     std::array<uint32_t, 2> layers{};
     if (options_.has_layer_files) layers = {file_index, file_index + 1};
-    NumberTableOptions table_options{{"source", "target", "weight"},
-                                     options_.allows_missing_line_feed};
+    NumberTableOptions table_options{{"source", "target", "weight"}, options_.declarations};
     if (options_.is_transposed) {
       std::swap(layers[0], layers[1]);
       std::swap(table_options.columns[0], table_options.columns[1]);
@@ -182,7 +181,7 @@ class Importer {
   Status ReadNeuronFile(const std::string& path, std::string_view value_name,
                         absl::FunctionRef<Status(model::NeuronId, float)> set_value) {
     if (path.empty()) return OkStatus();
-    NumberTableOptions table_options{{"id", value_name}, options_.allows_missing_line_feed};
+    NumberTableOptions table_options{{"id", value_name}, options_.declarations};
     if (options_.has_layer_files) table_options.columns = {"layer", "id", value_name};
     std::vector<bool> is_listed(neuron_ids_.size());
     const auto add_row = [&](const NumberRow& row) {

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "model/directory/model_file.h"
+#include "tools/import/number_table.h"
 
 namespace neurocut::tools {
 
@@ -21,7 +22,7 @@ struct ImportOptions {
   bool has_layer_files = false;
   // The first column is the target and the second the source.
   bool is_transposed = false;
-  bool allows_missing_line_feed = false;
+  TableDeclarations declarations;
 
   // Rows are (id, value), or (layer, id, value) with has_layer_files. Either may be empty.
   std::string bias_file;

@@ -82,46 +82,15 @@ std::optional<uint64_t> ParseId(std::string_view cell) {
   return std::nullopt;
 }
 
-// Scientific notation that ends before the units digit is exact from R, and rounded from "%g". An
-// id of the same length with all of its digits shows that the writer does not round.
-class IdPrecisionChecker {
- public:
-  void AddId(uint64_t id, std::string_view cell) {
-    if (HasUnitsDigit(cell)) {
-      max_complete_id_ = std::max(max_complete_id_, id);
-    } else if (id != max_abbreviated_id_) {
-      second_abbreviated_id_ = std::max(second_abbreviated_id_, std::min(id, max_abbreviated_id_));
-      max_abbreviated_id_ = std::max(max_abbreviated_id_, id);
-    }
-  }
-
-  // The largest id alone is no evidence, because it may be the first of its length, as 1e+05 is.
-  Status CheckIds() const {
-    if (fmt::format_int(second_abbreviated_id_).size() <=
-        fmt::format_int(max_complete_id_).size()) {
-      return OkStatus();
-    }
-    return MakeError(
-        kInvalid,
-        "ids such as {} and {} may be rounded, because their scientific notation omits "
-        "the last digits; write the ids as integers",
-        second_abbreviated_id_, max_abbreviated_id_);
-  }
-
- private:
-  static bool HasUnitsDigit(std::string_view cell) {
-    const auto* marker =
-        std::ranges::find_if(cell, [](char byte) { return byte == 'e' || byte == 'E'; });
-    if (marker == cell.end()) return true;
-    const auto* point = std::find(cell.begin(), marker, '.');
-    const auto fraction_digit_count = point == marker ? 0 : marker - point - 1;
-    return ParseCell<int>({marker + 1, cell.end()}).value_or(0) <= fraction_digit_count;
-  }
-
-  uint64_t max_complete_id_ = 0;
-  uint64_t max_abbreviated_id_ = 0;
-  uint64_t second_abbreviated_id_ = 0;  // The second largest.
-};
+// Scientific notation that ends before the units digit is exact from R, and rounded from "%g".
+bool HasUnitsDigit(std::string_view cell) {
+  const auto* marker =
+      std::ranges::find_if(cell, [](char byte) { return byte == 'e' || byte == 'E'; });
+  if (marker == cell.end()) return true;
+  const auto* point = std::find(cell.begin(), marker, '.');
+  const auto fraction_digit_count = point == marker ? 0 : marker - point - 1;
+  return ParseCell<int>({marker + 1, cell.end()}).value_or(0) <= fraction_digit_count;
+}
 
 std::optional<float> ParseValue(std::string_view cell) {
   const std::optional<float> single = ParseCell<float>(cell);
@@ -130,18 +99,19 @@ std::optional<float> ParseValue(std::string_view cell) {
   return std::abs(value) <= model::kMaxParameter ? std::optional<float>(value) : std::nullopt;
 }
 
-// A spreadsheet's error values, such as #N/A and #REF!, are invalid cells, not comments or names.
-bool IsErrorValue(std::string_view cell) {
-  constexpr auto kErrorValues = std::to_array<std::string_view>(
-      {"#N/A",      "#REF!",     "#VALUE!", "#DIV/0!",       "#NUM!",   "#NAME?",
-       "#NULL!",    "#SPILL!",   "#CALC!",  "#ERROR!",       "#FIELD!", "#BLOCKED!",
-       "#CONNECT!", "#UNKNOWN!", "#BUSY!",  "#GETTING_DATA", "#NV",     "#N/D",
-       "#N/B",      "#WERT!",    "#BEZUG!", "#ZAHL!"});
-  return std::ranges::count(kErrorValues, cell) > 0;
+bool IsComment(std::string_view first_cell) {
+  return first_cell.starts_with('#') || first_cell.starts_with('%');
 }
 
-bool IsComment(std::string_view first_cell) {
-  return (first_cell.starts_with('#') || first_cell.starts_with('%')) && !IsErrorValue(first_cell);
+// A spreadsheet's error values, such as #N/A and #PUUTTUU!, start like a comment in every language.
+// None has a space after the marker.
+bool MayStartWithErrorValue(std::string_view comment, std::span<const std::string_view> cells,
+                            size_t column_count) {
+  if (comment.substr(comment.find_first_of("#%") + 1).starts_with(' ')) return false;
+  const size_t value_count = std::ranges::count_if(cells.subspan(1), [](std::string_view cell) {
+    return ParseCell<double>(cell) || (cell.size() > 1 && cell.front() == '#');
+  });
+  return value_count >= (cells.size() == column_count ? 1 : column_count - 1);
 }
 
 // If `delimiter` is a space, a tab separates cells too.
@@ -166,11 +136,15 @@ class TableParser {
  public:
   TableParser(const NumberTableOptions& options, bool is_matrix,
               absl::FunctionRef<Status(const NumberRow&)> visit_row)
-      : columns_(options.columns), visit_row_(visit_row), is_matrix_(is_matrix) {}
+      : columns_(options.columns),
+        declarations_(options.declarations),
+        visit_row_(visit_row),
+        is_matrix_(is_matrix) {}
 
   const std::optional<MatrixShape>& shape() const { return shape_; }
 
-  Status ParseLine(std::string_view line, bool is_terminated) {
+  Status ParseLine(std::string_view line, bool has_line_feed) {
+    const bool is_terminated = has_line_feed || declarations_.allows_missing_line_feed;
     RETURN_IF_ERROR(CheckLineEnding(line));
     if (++line_number_ == 1 && (is_matrix_ || ResemblesMatrixBanner(line))) {
       return ParseBanner(line);
@@ -193,9 +167,14 @@ class TableParser {
     }
     if (std::exchange(is_at_first_row_, false)) {
       if (is_matrix_) return ParseShape();
-      if (std::ranges::none_of(cells_, [](auto cell) {
-            return ParseCell<double>(cell).has_value() || IsErrorValue(cell);
-          })) {
+      if (MayBeIndexHeader()) {
+        if (declarations_.index_row == IndexRow::kHeader) return OkStatus();
+        return MakeError(kInvalid,
+                         "the line may be a row, or a header of column indices as pandas writes "
+                         "it; pass --index-row data or --index-row header");
+      }
+      if (std::ranges::none_of(cells_,
+                               [](auto cell) { return ParseCell<double>(cell).has_value(); })) {
         ASSIGN_OR_RETURN(header_, ParseTableHeader(line, columns_));
         has_header_line_ = true;
         return HasIgnoredColumns() ? SelectDelimiter(line) : OkStatus();
@@ -207,7 +186,6 @@ class TableParser {
                        "the row has semicolons and commas; use a point as the decimal mark");
     }
     if (row_count_ == 0) RETURN_IF_ERROR(ApplyComments());
-    if (row_count_ < 2) RETURN_IF_ERROR(CheckIndexHeader());
     if (may_have_unnamed_index_ && !IsBlank(line.front())) {
       return MakeError(kInvalid,
                        "the header starts with a space and this row does not, so the first column "
@@ -222,7 +200,6 @@ class TableParser {
       return MakeError(kInvalid, "the file is truncated: it has {} of its {} entries", row_count_,
                        entry_count_);
     }
-    RETURN_IF_ERROR(id_precision_checker_.CheckIds());
     return row_count_ > 0 || is_matrix_ ? OkStatus() : MakeError(kInvalid, "the file has no rows");
   }
 
@@ -230,6 +207,12 @@ class TableParser {
   // numpy.savetxt writes its header as a comment. "source -> target" is no list of columns.
   Status ParseComment(std::string_view line) {
     if (IgnoresFirstColumn() && MayBeRow(line, delimiter_)) return MakeAmbiguousCommentError();
+    if (MayStartWithErrorValue(line, cells_, columns_.size())) {
+      return MakeError(kInvalid,
+                       "the line may be a comment, or a row that starts with the error value {}; "
+                       "correct the row, or put a space after the comment's first character",
+                       api::QuoteExcerpt(cells_[0]));
+    }
     for (const char delimiter : {',', ';', '\t', ' '}) {
       if (is_at_first_row_ && MayBeRow(line, delimiter)) {
         ambiguous_line_numbers_.try_emplace(delimiter, line_number_);
@@ -290,22 +273,11 @@ class TableParser {
     return OkStatus();
   }
 
-  // Gets the first two rows. pandas writes the header 0,1,2 for unnamed columns, and never writes a
-  // float as an integer.
-  Status CheckIndexHeader() {
-    if (is_matrix_ || has_header_line_ || comment_header_ || cells_.size() != columns_.size()) {
-      return OkStatus();
-    }
+  // Whether the present line is the first row, and equals the header of unnamed pandas columns.
+  bool MayBeIndexHeader() const {
     constexpr auto kIndices = std::to_array<std::string_view>({"0", "1", "2"});
-    if (row_count_ == 0) {
-      starts_with_indices_ = std::ranges::equal(cells_, std::span(kIndices).first(cells_.size()));
-    } else if (starts_with_indices_ && !ParseCell<int64_t>(cells_.back())) {
-      return MakeError(kInvalid,
-                       "the previous row may be a header of column indices; replace it with the "
-                       "header {}, or put that header above it if it is a row",
-                       fmt::join(columns_, ","));
-    }
-    return OkStatus();
+    return !comment_header_ && declarations_.index_row != IndexRow::kData &&
+           std::ranges::equal(cells_, std::span(kIndices).first(columns_.size()));
   }
 
   // Precedes the first row. A header that names both id columns makes the comments irrelevant.
@@ -358,8 +330,13 @@ class TableParser {
         return MakeError(kInvalid, "{} {} is not an integer from 0 to 2^64 - 1", columns_[column],
                          api::QuoteExcerpt(cell));
       }
+      if (!declarations_.has_exact_ids && !HasUnitsDigit(cell)) {
+        return MakeError(kInvalid,
+                         "{} {} may be rounded, because it lacks its units digit; write the ids as "
+                         "integers, or pass --exact-ids if only zeros are omitted",
+                         columns_[column], api::QuoteExcerpt(cell));
+      }
       row.ids[column] = *id;
-      id_precision_checker_.AddId(*id, cell);
     }
     const std::string_view cell = is_pattern ? "1" : cells_[header_.cell_indices[id_count]];
     const std::optional<float> value = ParseValue(cell);
@@ -386,6 +363,7 @@ class TableParser {
   }
 
   const std::vector<std::string_view>& columns_;
+  const TableDeclarations declarations_;
   absl::FunctionRef<Status(const NumberRow&)> visit_row_;
   std::vector<std::string_view> cells_;
   TableHeader header_{.cell_count = columns_.size()};
@@ -397,8 +375,6 @@ class TableParser {
   std::vector<std::string> record_;  // Owns the text of cells_.
   // By delimiter, the first comment above the header for which MayBeRow holds.
   std::map<char, uint64_t> ambiguous_line_numbers_;
-  bool starts_with_indices_ = false;
-  IdPrecisionChecker id_precision_checker_;
   std::optional<TableHeader> comment_header_;
   CommentOrderChecker comment_order_checker_;
   Status comment_status_;
@@ -420,10 +396,8 @@ StatusOr<std::optional<MatrixShape>> ReadNumberTable(
   TableParser parser(options, /*is_matrix=*/absl::EndsWithIgnoreCase(path, ".mtx"), visit_row);
   for (bool has_line = true; has_line;) {
     ASSIGN_OR_RETURN(has_line, lines.ReadLine());
-    const Status status = has_line
-                              ? parser.ParseLine(lines.line(), lines.has_line_feed() ||
-                                                                   options.allows_missing_line_feed)
-                              : parser.Finish();
+    const Status status =
+        has_line ? parser.ParseLine(lines.line(), lines.has_line_feed()) : parser.Finish();
     if (!status.ok()) return lines.AddLocation(status, std::max<uint64_t>(lines.line_number(), 1));
   }
   return parser.shape();

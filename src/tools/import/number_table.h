@@ -19,11 +19,22 @@ struct NumberRow {
   float value = 0;
 };
 
+// The meaning of a first line 0,1,2, which is also the header that pandas gives unnamed columns.
+enum class IndexRow { kUndeclared, kHeader, kData };
+
+// What the user declares about text that is otherwise refused as ambiguous.
+struct TableDeclarations {
+  // Otherwise a last line without a line feed counts as truncated.
+  bool allows_missing_line_feed = false;
+  // An id such as 1e+05 omits only zeros.
+  bool has_exact_ids = false;
+  IndexRow index_row = IndexRow::kUndeclared;
+};
+
 struct NumberTableOptions {
   // The names of one or two ids, and then of the value.
   std::vector<std::string_view> columns;
-  // Otherwise a last line without a line feed counts as truncated.
-  bool allows_missing_line_feed = false;
+  TableDeclarations declarations;
 };
 
 struct MatrixShape {

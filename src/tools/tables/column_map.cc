@@ -190,18 +190,6 @@ Status ColumnMap::SetCell(size_t slot, std::string_view text, TableRow& row) {
   return status.ok() ? OkStatus() : AddContext(status, "column " + api::QuoteExcerpt(names_[slot]));
 }
 
-Status ColumnMap::CheckTimePrecision(size_t slot, std::string_view text) {
-  const model::TimePrecision precision = model::ClassifyTimePrecision(text);
-  if (precision == model::TimePrecision::kUnknown) return OkStatus();
-  std::string& first_time = first_rounded_times_.try_emplace(slot, text).first->second;
-  if (precision == model::TimePrecision::kFull) first_time.clear();
-  if (first_time.empty() || first_time == text) return OkStatus();
-  return MakeError(StatusCode::kInvalidArgument,
-                   "its Unix times, such as {} and {}, have at most 6 digits, which do not "
-                   "determine the hour; save the column with all its digits",
-                   api::QuoteExcerpt(first_time), api::QuoteExcerpt(text));
-}
-
 Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row) {
   std::optional<std::string> number_text;
   if (options_.has_decimal_comma && slot < options_.features.categorical.size() &&
@@ -218,12 +206,16 @@ Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row)
     ASSIGN_OR_RETURN(const std::optional<double> value,
                      ParseNumericCell(text, options_.has_decimal_comma));
     row.values[slot] = value ? fmt::to_string(*value) : "";
-  } else if (slot + options_.features.timestamp_count >= options_.features.categorical.size()) {
+  } else if (IsTimestamp(slot)) {
     if (IsAbsentCell(text)) return OkStatus();
     std::string buffer;
     ASSIGN_OR_RETURN(row.values[slot], model::CanonicalizeTimestamp(text, buffer));
     RETURN_IF_ERROR(model::ParseTimeOfWeek(row.values[slot]).status());
-    RETURN_IF_ERROR(CheckTimePrecision(slot, text));
+    if (const Status status = model::CheckTimeDigits(text);
+        !status.ok() && !options_.has_exact_times) {
+      return MakeError(status.code(), "{}, or pass --exact-times if only zeros are omitted",
+                       GetMessage(status));
+    }
   } else {
     // A gateway would reject the category too, but only after earlier rows were applied.
     if (!model::IsTriviallyCanonical(text) && options_.features.IsCanonical(names_[slot])) {

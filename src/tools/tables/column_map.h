@@ -31,6 +31,10 @@ class ColumnMap {
   size_t field_count() const { return field_count_; }
   size_t slot_count() const { return names_.size(); }
   const std::string& GetName(size_t slot) const { return names_[slot]; }
+  bool IsTimestamp(size_t slot) const {
+    const size_t end = options_.features.categorical.size();
+    return slot < end && slot + options_.features.timestamp_count >= end;
+  }
   bool IsNumeric(size_t slot) const {
     return slot >= options_.features.categorical.size() && slot < field_count_;
   }
@@ -72,8 +76,6 @@ class ColumnMap {
 
   void AddIgnoredColumn(std::string_view column);
   Status ConvertCell(size_t slot, std::string_view text, TableRow& row);
-  // Fails if the first two distinct values of a timestamp column may both be rounded.
-  Status CheckTimePrecision(size_t slot, std::string_view text);
 
   TableOptions options_;
   size_t field_count_;
@@ -85,8 +87,6 @@ class ColumnMap {
   // keys thus need no lookup.
   std::vector<std::optional<size_t>> next_slots_;
   LabelParser labels_;
-  // By slot, the first timestamp. Empty once the column has had one that is not rounded.
-  absl::flat_hash_map<size_t, std::string> first_rounded_times_;
   std::vector<bool> is_case_folded_;  // By slot, for the current header or object.
   std::vector<Occurrences> slot_occurrences_;
   std::vector<Occurrences> id_occurrences_;

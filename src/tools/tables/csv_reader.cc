@@ -144,6 +144,13 @@ class CsvReader final : public TableReader {
   Status ConvertRecord(const CsvRecord& record, TableRow& row) {
     const std::vector<std::string>& cells = record.cells;
     RETURN_IF_ERROR(CheckCellCount(record));
+    if (!columns_.options().has_quoted_line_breaks &&
+        MayBeSeveralRows(record, start_.delimiter, header_.size())) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "a quoted cell spans lines that could each be a row, so its quotes may be "
+                       "text; export the file with quoting, or pass --quoted-line-breaks if the "
+                       "lines are one cell");
+    }
     if (IsHeader(cells)) {
       return MakeError(StatusCode::kInvalidArgument, "the row repeats the header");
     }

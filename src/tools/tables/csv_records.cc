@@ -1,5 +1,7 @@
 #include "tools/tables/csv_records.h"
 
+#include <utility>
+
 #include "api/http/json_text.h"
 #include "base/status.h"
 
@@ -39,6 +41,26 @@ void CsvRecordParser::AddRecord(int terminator, void* self) {
   parser.records_.push_back(std::move(parser.record_));
   parser.record_ = {.line_number = terminator == '\n' ? 0 : parser.line_number_};
   parser.record_.cells.reserve(cell_count);
+}
+
+bool MayBeSeveralRows(const CsvRecord& record, char delimiter, size_t cell_count) {
+  size_t row_count = 0;
+  size_t line_cell_count = 0;
+  for (const std::string& cell : record.cells) {
+    ++line_cell_count;
+    if (!cell.contains('\n') && !cell.contains('\r')) continue;
+    bool is_blank = false;
+    for (const char byte : cell) {
+      if (byte != '\n' && byte != '\r') {
+        is_blank &= byte == ' ';
+        line_cell_count += byte == delimiter ? 1 : 0;
+      } else if (!std::exchange(is_blank, true)) {
+        if (std::exchange(line_cell_count, 1) < cell_count) return false;
+        ++row_count;
+      }
+    }
+  }
+  return row_count > 0 && line_cell_count >= cell_count;
 }
 
 void AppendCsvCell(std::string_view text, std::string& output) {

@@ -42,6 +42,10 @@ class CsvRecordParser {
   std::deque<CsvRecord> records_;
 };
 
+// Whether `record` has several lines that are not blank, and each has at least `cell_count` cells
+// if the quotes around the line breaks are ordinary text.
+bool MayBeSeveralRows(const CsvRecord& record, char delimiter, size_t cell_count);
+
 // Appends `text` as one cell of a comma-separated record, quoted if it needs to be.
 void AppendCsvCell(std::string_view text, std::string& output);
 

@@ -2,6 +2,7 @@
 
 #include "api/http/json_reader.h"
 #include "base/text_lines.h"
+#include "model/timestamps.h"
 #include "tools/tables/column_map.h"
 #include "tools/tables/csv_reader.h"
 #include "tools/tables/line_reader.h"
@@ -96,8 +97,12 @@ class JsonLinesReader final : public TableReader {
     if (columns_.options().has_array_values && use.slot && columns_.IsNumeric(*use.slot)) {
       return ReadNumberArray(member.value(), key, row.values[*use.slot]);
     }
+    const bool is_unquoted_time = use.slot && columns_.IsTimestamp(*use.slot) &&
+                                  !api::GetToken(member.value()).starts_with('"');
     RETURN_IF_ERROR(ReadCellText(member.value(), key, text));
     if (use.id_index) row.ids[*use.id_index] = text;
+    std::string buffer;
+    if (is_unquoted_time) text = model::ExpandJsonTime(text, buffer);
     return use.slot ? columns_.SetCell(*use.slot, text, row) : OkStatus();
   }
 

@@ -38,6 +38,11 @@ struct TableOptions {
   // 1.234 is an error in a file with semicolons, where the point may separate thousands.
   bool has_decimal_comma = false;
   bool has_decimal_point = false;
+  // A Unix time such as 1.711944e+09 omits only zeros. Otherwise it is an error.
+  bool has_exact_times = false;
+  // Every line break in a quoted CSV cell is text. Otherwise a record whose lines could each be a
+  // row is an error.
+  bool has_quoted_line_breaks = false;
   // Each numeric field holds a JSON array of numbers. Requires JSON Lines.
   bool has_array_values = false;
   // Fill TableRow::other_cells, nested_keys and nested_cells.

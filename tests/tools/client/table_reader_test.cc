@@ -41,6 +41,39 @@ class TableReaderTest : public testing::Test {
   std::unique_ptr<TableReader> reader;
 };
 
+TEST_F(TableReaderTest, QuotedLinesThatCouldBeRowsNeedADeclaration) {
+  for (const char* content : {"amount|fraud|memo\n1|0|\"Happy\n2|1|rent\n3|0|TV 32\"\n",
+                              "amount,fraud,memo\r\n1,0,\"a\r\n\r\n2,1,b, c\r\n3,0,d\"\r\n",
+                              "amount,memo,fraud\n1,\"a,1\n3,b\",0\n"}) {
+    options.has_quoted_line_breaks = false;
+    ExpectError(content, "line 2: a quoted cell spans lines that could each be a row");
+    options.has_quoted_line_breaks = true;
+    EXPECT_EQ(ReadTable(content).value_or("error"), R"({"amount":1}0)");
+  }
+}
+
+TEST_F(TableReaderTest, OrdinaryQuotedLineBreaksAreText) {
+  for (const char* content :
+       {"amount,fraud,memo\n1,0,\"12 Main Street\nOslo, Norway\"\n",
+        "memo,amount,fraud\n\"12 Main Street\nOslo\",1,0\n", "amount,fraud,memo\n1,0,\"rent\n\"\n",
+        "amount,fraud,memo\n1,0,\"Dear Sir\nthanks\nred, green, blue\"\n"}) {
+    EXPECT_EQ(ReadTable(content).value_or("error"), R"({"amount":1}0)") << content;
+  }
+}
+
+TEST_F(TableReaderTest, OnlyJsonNumbersAndDeclaredTimesMayOmitSeconds) {
+  options.features = {.categorical = {"time"}, .timestamp_count = 1};
+  const std::string expected_row = R"({"time":"1711944000"}0)";
+  EXPECT_EQ(ReadTable(R"({"time":1.711944E9,"fraud":0})").value_or("error"), expected_row);
+  for (const char* content : {R"({"time":"1.711944E9","fraud":0})",
+                              R"({"time":1.711944e+09,"fraud":0})", "time,fraud\n1.711944E9,0\n"}) {
+    options.has_exact_times = false;
+    ExpectError(content, "--exact-times");
+    options.has_exact_times = true;
+    EXPECT_EQ(ReadTable(content).value_or("error"), expected_row);
+  }
+}
+
 TEST_F(TableReaderTest, EveryFormOfAFileGivesTheSameRows) {
   for (const char* content : {
            "customer,amount,fraud\nc1,12.5,0\n42,,1\n",
@@ -62,6 +95,7 @@ TEST_F(TableReaderTest, EveryFormOfAFileGivesTheSameRows) {
 }
 
 TEST_F(TableReaderTest, KeepsQuotedTextExactly) {
+  options.has_quoted_line_breaks = true;
   EXPECT_EQ(ReadTable("customer,fraud\n\" \xc3\xa9,\"\"\n\\\",1\n").value(),
             "{\"customer\":\" \xc3\xa9,\\\"\\n\\\\\"}1");
 }
@@ -212,6 +246,7 @@ TEST_F(TableReaderTest, ErrorsNameTheCauseAndTheLine) {
 }
 
 TEST_F(TableReaderTest, QuotedCellMayHaveLinesThatLookLikeRows) {
+  options.has_quoted_line_breaks = true;
   options.label_column = "fraud";
   for (const char* text : {"amount,memo,fraud\n1,\"12, Main St\nNairobi, 00100\",0\n",
                            "amount,memo,fraud\n1,\"1,2,3\n4,5,6\",0\n"}) {

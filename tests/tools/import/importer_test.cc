@@ -75,7 +75,9 @@ TEST_F(ImporterTest, ReadsEverySpellingOfOneNetwork) {
     EXPECT_EQ(model::ListEdges(*network), (model::EdgeList{{1, 3, 0.5}, {2, 3, -2}})) << text;
   }
   for (const char* text : {"3,1,1e-60", "source,target,weight\n1,3,0"}) {
-    ASSERT_EQ(ImportFiles({text}, {.is_transposed = true, .allows_missing_line_feed = true}), "");
+    ASSERT_EQ(ImportFiles({text}, {.is_transposed = true,
+                                   .declarations = {.allows_missing_line_feed = true}}),
+              "");
     EXPECT_EQ(model::ListEdges(*network), (model::EdgeList{{1, 2, 0}}));
   }
 }
@@ -255,13 +257,16 @@ TEST_F(ImporterTest, RowThatStartsLikeACommentIsRefused) {
   for (const char* row : {"\"#ff0000\",0,2,0.5\n", "#ff0000,0,2,0.5\n"}) {
     EXPECT_THAT(ImportFiles({start + row}), HasSubstr("line 3: the line may be a comment")) << row;
   }
-  EXPECT_THAT(ImportFiles({"#ff0000,0,2,0.5\n" + start}), HasSubstr("above this header"));
+  EXPECT_THAT(ImportFiles({"#ff0000,0,2,0.5\n" + start}), HasSubstr("line 1: the line may be a"));
+  EXPECT_THAT(ImportFiles({"# 1,0,2,0.5\n" + start}), HasSubstr("in line 1 above this header"));
   EXPECT_THAT(ImportFiles({"color source target weight note\nred 0 1 0.5 a\n#f00 0 2 0.5 \n"}),
               HasSubstr("may be a comment"));
   EXPECT_THAT(ImportFiles({"  color source target weight\n    red 0 1 0.5\n#ff0000 0 2 0.5\n"}),
               HasSubstr("may be a comment"));
   EXPECT_EQ(ImportFiles({start + "# a comment\n\"#note\",,,\n"}), "");
-  EXPECT_EQ(ImportFiles({"source,target,weight,color\n0,1,0.5,red\n#0,2,0.5,red\n"}), "");
+  EXPECT_EQ(ImportFiles({"source,target,weight,color\n0,1,0.5,red\n# 0,2,0.5,red\n"}), "");
+  EXPECT_THAT(ImportFiles({"source,target,weight,color\n0,1,0.5,red\n#N/A,2,0.5,dark red\n"}),
+              HasSubstr("line 3: the line may be a comment"));
 }
 
 TEST_F(ImporterTest, RowThatStartsLikeACommentIsRefusedWhateverItsOtherCells) {
@@ -276,7 +281,7 @@ TEST_F(ImporterTest, RowThatStartsLikeACommentIsRefusedWhateverItsOtherCells) {
                                   "\"#a\" b|\"0\"|\"2\"|\"0.5\"\n", "#a|\"b|0|2|0.5\n"}) {
       EXPECT_THAT(import_text(table, row), HasSubstr("line 3: the line may be a comment")) << row;
       EXPECT_THAT(import_text(row + "# a comment\n", table),
-                  HasSubstr("in line 1 above this header"))
+                  testing::ContainsRegex("line 1( above this header)?: the line may be a comment"))
           << row;
     }
     EXPECT_THAT(import_text(table, "#ff00"), HasSubstr("may be truncated"));
@@ -295,25 +300,43 @@ TEST_F(ImporterTest, UnnamedIndexBeforeASpaceIsRefused) {
   EXPECT_EQ(ImportFiles({" source target weight note\n 21 30 0.5 a\n"}), "");
 }
 
-TEST_F(ImporterTest, ColumnIndicesAboveFloatsAreRefused) {
-  for (const char* text : {"0,1,2\n1.0,9.0,0.5\n", "0\t1\t2\n1\t9\t1.0\n"}) {
+TEST_F(ImporterTest, ColumnIndicesNeedADeclaration) {
+  for (const char* text : {"0,1,2\n1.0,9.0,0.5\n", "0\t1\t2\n1\t9\t1.0\n", "0,1,2\n1,9,3\n"}) {
     EXPECT_THAT(ImportFiles({text}), HasSubstr("header of column indices")) << text;
+    ASSERT_EQ(ImportFiles({text}, {.declarations = {.index_row = IndexRow::kHeader}}), "");
+    EXPECT_THAT(ListLayerSizes(), ElementsAre(2, 1));
+    ASSERT_EQ(ImportFiles({text}, {.declarations = {.index_row = IndexRow::kData}}), "");
+    EXPECT_THAT(ListLayerSizes(), ElementsAre(1, 1, 1));
   }
-  for (const char* text : {"0,1,2\n1,9,3\n", "source,target,weight\n0,1,2\n1,9,0.5\n",
+  for (const char* text : {"1,9,3\n0,1,2\n", "source,target,weight\n0,1,2\n1,9,0.5\n",
                            "# source target weight\n0 1 2\n1 9 0.5\n", "0,1,2.0\n1,9,0.5\n"}) {
     EXPECT_EQ(ImportFiles({text}), "") << text;
   }
 }
 
-TEST_F(ImporterTest, RoundedIdsAreRefused) {
+TEST_F(ImporterTest, IdsWithoutTheUnitsDigitNeedADeclaration) {
   for (const char* text :
-       {"999999 1.20001e+06 1\n2 1.2e+06 1\n", "1,1.23457E+11,1\n2,1.23458E+11,1\n"}) {
+       {"999999 1.20001e+06 1\n2 1.2e+06 1\n", "1,1.23457E+11,1\n2,1.23458E+11,1\n",
+        "1,1e+05,1\n2,1e+05,1\n", "3,100001,1\n1,1e+05,1\n", "1.0,1.234567E7,1\n"}) {
     EXPECT_THAT(ImportFiles({text}), HasSubstr("may be rounded")) << text;
+    EXPECT_EQ(ImportFiles({text}, {.declarations = {.has_exact_ids = true}}), "") << text;
   }
-  // R and Java omit only zeros.
-  for (const char* text : {"1,1e+05,1\n2,1e+05,1\n", "1,1e+05,1\n2,2e+05,1\n3,100001,1\n",
-                           "1.0,1.234567E7,1\n2.0,1.234568E7,1\n3.0,1.2345671E7,1\n"}) {
-    EXPECT_EQ(ImportFiles({text}), "") << text;
+  EXPECT_EQ(ImportFiles({"1e+00,1.2345671E7,1e+02\n2,1.200000000000000000e+06,1\n"}), "");
+}
+
+TEST_F(ImporterTest, CommentWithTheCellsOfARowIsRefused) {
+  for (const char* line :
+       {"#PUUTTUU!,3,0.5", "#\u041d/\u0414;3;0,5", "\"#NOM?\",\"#NOM?\",\"#NOM?\"", "#I/T 3 0.5",
+        "#,3,0.5", "#REF!,x,0.5", "#2,3,0.5"}) {
+    for (const char* first_line : {"", "1,3,0.5\n"}) {
+      EXPECT_THAT(ImportFiles({fmt::format("{}{}\n4,3,1\n", first_line, line)}),
+                  HasSubstr("error value"))
+          << line;
+    }
+  }
+  for (const char* line : {"# 2,3,0.5", "# layer 1", "% 20 30", "#layer 1", "#written by NumPy",
+                           "#source,target,weight", "#Edges,,", "# # #"}) {
+    EXPECT_EQ(ImportFiles({fmt::format("{}\n4,3,1\n", line)}), "") << line;
   }
 }
 
@@ -348,7 +371,7 @@ TEST_F(ImporterTest, NamesTheLineOrTheNeuronsOfAnError) {
            {"# comment\r1,2,1\n1,3,1\n", "line 1: a line ends in CR alone"},
            {"1,2,+-1\n", "line 1: weight"},
            {"1,,2\n", "line 1: target"},
-           {"1,2,1\n#N/A,2,1\n", "line 2: source"},
+           {"1,2,1\n#N/A,2,1\n", "line 2: the line may be a comment, or a row"},
            {"src,source,weight\n1,2,1\n", "line 1: the header has 2 columns named source"},
            {"index,a,b,weight\n0,1,2,1\n", "line 1: the header has 0 columns named source"},
            {"-1,2,1\n", "line 1: source"},
