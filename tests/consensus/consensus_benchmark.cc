@@ -109,7 +109,7 @@ class Benchmark {
 }  // namespace neurocut::consensus
 
 int main(int argc, char** argv) {
-  neurocut::consensus::Benchmark benchmark(argc > 1 ? std::max(3, std::atoi(argv[1])) : 3);
-  for (int count = argc > 2 ? std::atoi(argv[2]) : 5; count > 0; --count) benchmark.RunRound();
+  neurocut::consensus::Benchmark benchmark(argc > 1 ? std::max(3, std::stoi(argv[1])) : 3);
+  for (int count = argc > 2 ? std::stoi(argv[2]) : 5; count > 0; --count) benchmark.RunRound();
   benchmark.PrintSamples();
 }

@@ -200,7 +200,8 @@ TEST_F(ArchiveTest, NewerFormatsAndADamagedManifestAreRefused) {
   for (const std::string name : {"steps-000000000001-000000000010", "manifest"}) {
     directory_.WriteFile(name,
                          ReadWholeFile(path() / name).value().replace(8, 8, ViewBytes(fields)));
-    EXPECT_THAT(ReplayVersion(1).ToString(), HasSubstr(name + " has format version 3"));
+    EXPECT_THAT(ReplayVersion(1).ToString(),
+                HasSubstr(fmt::format("{} has format version {}", name, fields[0])));
   }
   directory_.WriteFile("manifest", "");
   EXPECT_TRUE(absl::IsDataLoss(ReplayVersion(1)));
