@@ -1,0 +1,131 @@
+#include "roles/server_storage.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "state/checkpoint_retention.h"
+
+namespace neurocut::roles {
+
+ServerStorage::ServerStorage(runtime::Environment& environment, const model::Network& network,
+                             runtime::Directory& checkpoints, state::Replica& replica,
+                             size_t thread_count, const Callbacks& callbacks)
+    : environment_(environment),
+      replica_(replica),
+      release_replica_(callbacks.release_replica),
+      state_source_(environment, replica),
+      export_source_(environment, replica),
+      checkpoint_store_(environment, checkpoints, callbacks.request_status),
+      synchronizer_(
+          environment, network, replica, checkpoint_store_, export_source_, thread_count,
+          [this] { return scrubber_.CheckBeforeOverwrite(); }, [this] { ReleaseReplica(); },
+          callbacks.request_status, callbacks.on_loaded),
+      checkpoint_writer_(environment, replica, checkpoint_store_),
+      snapshot_copier_(environment, checkpoint_store_),
+      rollback_(environment, network, replica, callbacks.request_status),
+      scrubber_(environment, replica, checkpoint_store_, checkpoint_writer_,
+                [this] { synchronizer_.LoadInitialNetwork(); }) {}
+
+void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
+  switch (message.body_case()) {
+    case wire::Envelope::kDeltaRequest:
+      return state_source_.HandleDeltaRequest(sender, message.delta_request());
+    case wire::Envelope::kDeltaReply:
+      return synchronizer_.HandleDeltaReply(message.delta_reply());
+    case wire::Envelope::kStateTransferRequest: {
+      const wire::StateTransferRequest& request = message.state_transfer_request();
+      return request.reads_checkpoint()
+                 ? checkpoint_store_.HandleStateTransferRequest(sender, request)
+                 : state_source_.HandleStateTransferRequest(sender, request);
+    }
+    case wire::Envelope::kStateTransferReply:
+      synchronizer_.HandleStateTransferReply(message.state_transfer_reply());
+      snapshot_copier_.HandleStateTransferReply(*message.mutable_state_transfer_reply());
+      return rollback_.HandleStateTransferReply(*message.mutable_state_transfer_reply());
+    case wire::Envelope::kScrubRequest:
+      return scrubber_.HandleRequest(message.scrub_request());
+    case wire::Envelope::kExportLease:
+      return export_source_.HandleLease(message.export_lease());
+    case wire::Envelope::kExportRequest:
+      return export_source_.HandleRead(sender, message.export_request());
+    case wire::Envelope::kCheckpointWrite:
+      return checkpoint_store_.HandleWrite(sender, *message.mutable_checkpoint_write());
+    case wire::Envelope::kCheckpointAck:
+      snapshot_copier_.HandleAck(message.checkpoint_ack());
+      return checkpoint_writer_.HandleAck(sender, message.checkpoint_ack());
+    default:
+      return;
+  }
+}
+
+void ServerStorage::HandleDesiredState(const wire::DesiredState& desired_state) {
+  synchronizer_.HandleDesiredState(desired_state);
+  state::CheckpointRetention retention(desired_state.retention());
+  checkpoint_store_.RemoveBefore(retention.first_version, std::move(retention.earlier_versions));
+  for (const wire::CheckpointLocation& copy : desired_state.storage().surplus_snapshots()) {
+    checkpoint_store_.RemoveSurplusCopy(PartitionId(copy.partition()), copy.state());
+  }
+  checkpoint_store_.ScrubNextChunkIfDue();
+  checkpoint_writer_.HandleDesiredState(desired_state);
+  snapshot_copier_.HandleDesiredState(desired_state);
+  rollback_.HandleDesiredState(desired_state);
+  scrubber_.HandleDesiredState(desired_state);
+}
+
+void ServerStorage::DiscardLostState(const wire::StateId& state) {
+  checkpoint_store_.SetAsideLostState(state);
+  if (!replica_.is_open() || replica_.newest()->id != state) return;
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("discarding the lost version {}", state.version()));
+  synchronizer_.LoadInitialNetwork();
+}
+
+void ServerStorage::DiscardExpiredStates() {
+  export_source_.DiscardExpiredLeases();
+  replica_.TrimUndoLog();
+}
+
+TimePoint ServerStorage::AdvanceTransfers() {
+  state_source_.Advance();
+  return std::min({synchronizer_.Advance(), checkpoint_writer_.Advance()});
+}
+
+void ServerStorage::ReleaseReplica() {
+  release_replica_();
+  state_source_.DiscardLeases();
+  checkpoint_writer_.Reset();
+  rollback_.Reset();
+  scrubber_.Reset();
+}
+
+void ServerStorage::FillStatus(wire::ServerStatus& status) const {
+  wire::NodeReport& report = *status.mutable_report();
+  if (replica_.is_open()) {
+    *status.mutable_state() = replica_.newest()->id;
+    status.set_digest(replica_.newest()->digest);
+    report.set_connection_count(replica_.partition().connection_count());
+    report.set_parameter_bytes(replica_.partition().GetMemoryBytes() +
+                               export_source_.GetMemoryBytes());
+  }
+  status.mutable_sync()->set_is_following(synchronizer_.is_following());
+  rollback_.FillStatus(status);
+
+  wire::StorageStatus& storage = *status.mutable_storage();
+  checkpoint_store_.ListCheckpoints(*storage.mutable_checkpoints());
+  storage.set_is_writing_checkpoint(checkpoint_writer_.is_writing());
+  storage.set_has_disk_error(checkpoint_store_.has_disk_error());
+  for (const Version version : checkpoint_writer_.sent_versions()) {
+    storage.add_sent_checkpoint_versions(version.value());
+  }
+  for (const Version version : checkpoint_writer_.own_versions()) {
+    storage.add_own_checkpoint_versions(version.value());
+  }
+
+  wire::ScrubStatus& scrub = *status.mutable_scrub();
+  scrub.set_scrubbed_checkpoint_version(scrubber_.GetScrubbedCheckpointVersion().value());
+  scrub.set_scrubbed_state_version(scrubber_.GetScrubbedStateVersion().value());
+  scrub.set_unverified_steps_id(scrubber_.unverified_steps_id());
+  report.set_corruption_count(scrubber_.corruption_count());
+}
+
+}  // namespace neurocut::roles
