@@ -193,6 +193,27 @@ groups:
         annotations:
           summary: Producer {{ printf "%q" $labels.producer }} sends far more positive labels than usual.
 
+      - alert: NeurocutLabelRunNearLimit
+        expr: |
+          max by (job, label) (neurocut_label_run_rows / (neurocut_label_run_limit > 0)) > 0.5 <= 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Only {{ $labels.label }} rows arrive, and batches may be refused. Run `neurocut guards show`.
+
+      - alert: NeurocutLabelRunExceeded
+        expr: max by (job, label) (neurocut_label_run_rows / (neurocut_label_run_limit > 0)) > 1
+        labels: {severity: critical}
+        annotations:
+          summary: The model has learned more consecutive {{ $labels.label }} rows than its limit, so scores are biased.
+
+      - alert: NeurocutRequiredFieldSuspended
+        expr: max by (job) (neurocut_suspended_fields) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: A required field has been suspended for an hour. Scores without it may be wrong.
+
       - alert: NeurocutFeedStopped
         expr: |
           max_over_time(neurocut:producer_is_steady[6h]) == 1

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "api/guard_status.h"
 #include "api/http/json_reader.h"
 #include "api/request_builder.h"
 
@@ -18,6 +19,7 @@ using Request = wire::AdminRequest;
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 constexpr size_t kMaxBodyBytes = 4096;
 constexpr size_t kMaxRequestIdBytes = 128;
+constexpr size_t kMaxFieldNameBytes = 128;  // Retained actions must fit the consensus register.
 constexpr uint64_t kMaxRetentionMegabytes = 1'000'000'000;
 
 std::string GetActionName(Request::Kind kind) {
@@ -33,6 +35,11 @@ std::string_view GetVersionKey(Request::Kind kind) {
 bool AcceptsKey(Request::Kind kind, std::string_view key) {
   if (key == "action" || key == "request_id" || key == "seen_version") return true;
   if (key == "retain_mb") return kind == Request::SET_RETENTION;
+  if (key == "max_negative_run" || key == "max_positive_run")
+    return kind == Request::SET_RUN_LIMITS;
+  if (key == "field") {
+    return kind == Request::SUSPEND_REQUIRED_FIELDS || kind == Request::RESTORE_REQUIRED_FIELDS;
+  }
   if (key == "final") return kind == Request::PAUSE;
   if (key == "producer_id") return kind == Request::PAUSE || kind == Request::RESUME;
   if (key == "to_version" || key == "allow_downtime") return kind == Request::ROLLBACK;
@@ -55,7 +62,8 @@ Status ReadKind(JsonValue& value, Request& request) {
   }
   return MakeError(kInvalid,
                    "action is {}; it must be pause, resume, create_snapshot, delete_snapshot, "
-                   "rollback, set_rates or set_retention",
+                   "rollback, set_rates, set_retention, set_run_limits, suspend_required_fields or "
+                   "restore_required_fields",
                    QuoteExcerpt(name));
 }
 
@@ -94,6 +102,20 @@ Status ReadMember(std::string_view key, JsonValue& value, runtime::AdminCall& ca
     }
     return OkStatus();
   }
+  if (key == "field") {
+    RETURN_IF_ERROR(ReadString(value, key, *request.mutable_field()));
+    if (!request.field().empty() && request.field().size() <= kMaxFieldNameBytes) return OkStatus();
+    return MakeError(kInvalid,
+                     "field must have 1 to {} bytes; omit it to select all required fields",
+                     kMaxFieldNameBytes);
+  }
+  if (key == "max_negative_run" || key == "max_positive_run") {
+    uint64_t limit = 0;
+    RETURN_IF_ERROR(ReadInteger(value, key, limit));
+    key == "max_negative_run" ? request.set_max_negative_run(limit)
+                              : request.set_max_positive_run(limit);
+    return OkStatus();
+  }
   if (key == "retain_mb") {
     uint64_t megabytes = 0;
     RETURN_IF_ERROR(ReadInteger(value, key, megabytes));
@@ -129,6 +151,9 @@ Json DescribeRequest(const Request& request) {
   if (const std::string key(GetVersionKey(request.kind())); !key.empty())
     json[key] = request.version();
   if (request.kind() == Request::SET_RETENTION) json["retain_mb"] = request.retention_megabytes();
+  if (request.has_max_negative_run()) json["max_negative_run"] = request.max_negative_run();
+  if (request.has_max_positive_run()) json["max_positive_run"] = request.max_positive_run();
+  if (!request.field().empty()) json["field"] = request.field();
   if (request.is_final()) json["final"] = true;
   if (request.allows_downtime()) json["allow_downtime"] = true;
   const auto& reflection = *wire::RateChange::GetReflection();
@@ -223,6 +248,7 @@ void AppendAdminReply(const wire::AdminReply& reply, std::string& output) {
   json["paused_producers"] =
       std::vector(state.paused_producer_ids().begin(), state.paused_producer_ids().end());
   json["rates"] = DescribeRates(reply.rates());
+  json["guards"] = DescribeGuards(reply.guards());
   json["retain_mb"] = state.has_retention_megabytes() ? Json(state.retention_megabytes()) : Json();
   json["snapshot_budget_bytes"] = reply.snapshot_budget_bytes();
   json["snapshots"] = Json::array();

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "api/data_metrics.h"
+#include "api/guard_status.h"
 #include "api/node_health.h"
 #include "plan/placement.h"
 
@@ -143,6 +144,7 @@ void AppendClusterMetrics(const runtime::StatusReply& status, const runtime::Top
   AddVersionMetrics(status, now, families);
   AddValue("cluster_is_running", "1 if a coordinator answers and commits steps.",
            status.report && status.CanScore(now), families);
+  if (status.guards) AppendGuardMetrics(*status.guards, families);
   if (!status.report) return;
   AddStepMetrics(*status.report, families);
   AppendProducerMetrics(*status.report, families);

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "api/admin_json.h"
 #include "api/data_metrics.h"
+#include "api/guard_status.h"
 #include "api/http/error_codes.h"
 #include "api/http/json_text.h"
 #include "api/inference/rest_codec.h"
@@ -210,7 +212,8 @@ Status HttpSession::StartOperation(Operation operation, HttpMessage& message) {
   } else if (operation == Operation::kRowKeys) {
     ASSIGN_OR_RETURN(runtime::RowKeyQuery query, ParseRowKeyQuery(message.body));
     pipeline_.StartRowKeyQuery(std::move(query));
-  } else if (operation == Operation::kStatus || operation == Operation::kMetrics) {
+  } else if (operation == Operation::kStatus || operation == Operation::kMetrics ||
+             operation == Operation::kGuards) {
     pipeline_.StartStatusQuery();
   }
   return OkStatus();
@@ -322,7 +325,9 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
   } else if (const auto* chunk = std::get_if<wire::ExportReply>(&request.reply)) {
     chunk->SerializeToString(&body);
   } else if (const auto* status = std::get_if<std::shared_ptr<SharedStatus>>(&request.reply)) {
-    body = GetStatusBody(**status, request.operation, now);
+    body = request.operation == Operation::kGuards
+               ? DescribeGuards(*(*status)->reply.guards).dump() + '\n'
+               : GetStatusBody(**status, request.operation, now);
   } else if (request.operation == Operation::kPage) {
     body = GetStatusPage().html;
   } else {

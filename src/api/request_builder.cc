@@ -21,13 +21,15 @@ RequestBuilder::RequestBuilder(const model::ModelSettings& settings,
       budget_(budget),
       field_row_serials_(encoder_.fields().size()),
       traffic_(traffic),
-      present_counts_(encoder_.fields().size()) {}
+      present_counts_(encoder_.fields().size()),
+      required_fields_(encoder_, settings.guards.required_fields) {}
 
 void RequestBuilder::Reset(bool hashes_field_values) {
   // Copy assignment keeps the capacity, so that small requests allocate nothing.
   static const model::RowBatch kEmptyBatch;
   rows_ = kEmptyBatch;
   std::ranges::fill(present_counts_, 0);
+  required_fields_.Reset();
   has_raw_inputs_ = false;
   hashes_field_values_ = hashes_field_values;
   field_value_hash_ = 0;
@@ -63,7 +65,7 @@ Status RequestBuilder::SetNumericField(const model::Field& field, std::string_vi
                      QuoteExcerpt(field.name));
   }
   encoder_.AddNumber(field, *value, row_);
-  ++present_counts_[field.index];
+  CountPresentField(field);
   if (hashes_field_values_) {
     // Adding 0 maps -0 to +0.
     field_value_hash_ += HashBytes(ViewBytes(std::array{*value + 0.0}), field.seed);
@@ -127,6 +129,7 @@ Status RequestBuilder::FinishRow() {
   if (budget_ != nullptr) {
     RETURN_IF_ERROR(budget_->ChargeWork(ParseBudget::kWorkPerCross * cross_count_));
   }
+  required_fields_.FinishRow(row_count(), present_counts_);
   encoder_.FinishRow(row_, rows_);
   field_value_hash_ = MixBits(field_value_hash_);
   ++row_serial_;
@@ -144,6 +147,7 @@ StatusOr<runtime::ScoreRequest> RequestBuilder::BuildScoreRequest(
   RETURN_IF_ERROR(CheckHasRows());
   runtime::ScoreRequest request{rows_.Encode(), row_count(), Version(parameters.min_version)};
   request.max_input_magnitude = rows_.GetMaxMagnitude();
+  request.absent_fields = required_fields_.absent_fields();
   if (parameters.timeout_ms) {
     constexpr uint64_t kMaxTimeoutMs = runtime::kMaxScoreTimeout / 1ms;
     if (*parameters.timeout_ms == 0 || *parameters.timeout_ms > kMaxTimeoutMs) {

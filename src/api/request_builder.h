@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "api/absent_field_tracker.h"
 #include "api/parse_budget.h"
 #include "base/status.h"
 #include "model/features.h"
@@ -64,7 +65,7 @@ class RequestBuilder {
     if (!model::IsTriviallyCanonical(text)) RETURN_IF_ERROR(ChargeNormalization(text));
     const size_t input_count = row_.input_count();
     const Status status = encoder_.AddText(field, text, row_);
-    present_counts_[field.index] += row_.input_count() > input_count ? 1 : 0;
+    if (row_.input_count() > input_count) CountPresentField(field);
     if (!status.ok()) return AddFieldContext(status, field);
     return hashes_field_values_ ? HashText(field, text) : OkStatus();
   }
@@ -77,6 +78,10 @@ class RequestBuilder {
 
  private:
   static Status MakeRepeatedFieldError(const model::Field& field);
+  void CountPresentField(const model::Field& field) {
+    ++present_counts_[field.index];
+    required_fields_.AddPresentField(field);
+  }
   Status SetNumericField(const model::Field& field, std::string_view text);
   Status ChargeNormalization(std::string_view text);
   Status HashText(const model::Field& field, std::string_view text);
@@ -97,6 +102,7 @@ class RequestBuilder {
   uint64_t row_serial_ = 1;
   runtime::TrafficCounters* const traffic_;
   std::vector<uint32_t> present_counts_;  // For each field, the rows in which it set an input.
+  AbsentFieldTracker required_fields_;
   bool has_raw_inputs_ = false;
   bool hashes_field_values_ = false;
   // A row's fields add their hashes in any order, and its end mixes the sum.

@@ -282,6 +282,10 @@ bool RequestPipeline::AcceptReply(uint64_t request_number, ServiceReply reply) {
     return true;
   }
   request.reply = std::move(reply);
+  if (const auto* status = std::get_if<std::shared_ptr<SharedStatus>>(&request.reply);
+      status != nullptr && request.operation == Operation::kGuards && !(*status)->reply.guards) {
+    request.reply = absl::UnavailableError("no majority of controllers answered in time");
+  }
   if (IsProbe(request.operation) && IsReady(request.GetStatus())) request.reply = OkStatus();
   return request_index == 0;
 }

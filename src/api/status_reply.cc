@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/data_status.h"
+#include "api/guard_status.h"
 #include "api/json_replies.h"
 #include "api/node_health.h"
 #include "plan/placement.h"
@@ -96,6 +97,7 @@ void AppendStatusReply(const runtime::StatusReply& reply, const HttpServerOption
     json["digest"] = fmt::format("{:016x}", reply.digest);
     json["applied_rows"] = reply.applied_rows;
   }
+  json["guards"] = reply.guards ? DescribeGuards(*reply.guards) : Json();
   if (reply.report) {
     AddClusterReport(*reply.report, topology, json);
     AddDataStatus(*reply.report, options.settings, json);

@@ -8,9 +8,10 @@
 
 namespace neurocut {
 
-// Both refine kAlreadyExists.
+// These refine kAlreadyExists.
 inline constexpr std::string_view kBatchContentUnknown = "batch_content_unknown";
 inline constexpr std::string_view kBatchRolledBack = "batch_rolled_back";
+inline constexpr std::string_view kLabelRunExceeded = "label_run_exceeded";
 // Refines kInvalidArgument.
 inline constexpr std::string_view kLostCommits = "lost_commits";
 

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "runtime/guards.h"
 #include "runtime/process_probe.h"
+#include "scoring/required_fields.h"
 
 namespace neurocut::roles {
 
 GatewayNode::GatewayNode(runtime::Environment& environment, const model::ModelSettings& settings,
                          wire::RecordId seen_record)
     : environment_(environment),
+      guards_(settings.guards),
       locator_(environment_.topology()),
       versions_(environment_, std::move(seen_record)),
       graph_(settings, environment_.topology().assignment),
@@ -85,11 +88,31 @@ void GatewayNode::HandleLinkFailure(NodeId peer) {
   if (peer == locator_.coordinator()) batches_.ResubmitAll();
 }
 
+void GatewayNode::Score(runtime::ScoreRequest request,
+                        runtime::ReplyHandler<runtime::ScoreReply> on_reply) {
+  if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
+  if (request.absent_fields.empty())
+    return forwarder_.Score(std::move(request), std::move(on_reply));
+  // A local score completes a version read, so the check sees every acknowledged admin action.
+  auto check_fields = [this, absent_fields = std::move(request.absent_fields),
+                       on_reply =
+                           std::move(on_reply)](StatusOr<runtime::ScoreReply> reply) mutable {
+    if (reply.ok()) {
+      Status status =
+          scoring::CheckAbsentFields(guards_, *versions_.snapshot().record, absent_fields);
+      if (!status.ok()) return on_reply(std::move(status));
+    }
+    on_reply(std::move(reply));
+  };
+  scores_.Score(std::move(request), std::move(check_fields));
+}
+
 void GatewayNode::GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply) {
   queries_.GetStatus(
       [this, on_reply = std::move(on_reply)](StatusOr<runtime::StatusReply> reply) mutable {
         if (reply.ok() && reply->current) {
           reply->unreachable_partition = partitions_.FindUnreachablePartition();
+          reply->guards = runtime::MakeGuardReport(guards_, *versions_.snapshot().record);
         }
         on_reply(std::move(reply));
       });

@@ -38,10 +38,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   replication::QueryRunner& queries() { return queries_; }
 
   void Score(runtime::ScoreRequest request,
-             runtime::ReplyHandler<runtime::ScoreReply> on_reply) override {
-    if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
-    forwarder_.Score(std::move(request), std::move(on_reply));
-  }
+             runtime::ReplyHandler<runtime::ScoreReply> on_reply) override;
   void Train(runtime::TrainRequest request,
              runtime::ReplyHandler<runtime::TrainReply> on_reply) override {
     if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
@@ -75,6 +72,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   void ReportTrafficIfDue();
 
   dataflow::FailureDetector environment_;  // Every part must use it, and not the base environment.
+  const model::GuardSettings& guards_;
   replication::CoordinatorLocator locator_;
   replication::VersionReader versions_;
   const plan::StageGraph graph_;

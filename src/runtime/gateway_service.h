@@ -33,6 +33,12 @@ struct CurrentVersion {
   TimePoint committed_after = kDistantPast;
 };
 
+// The first row of a request in which a required field has no value.
+struct AbsentField {
+  uint32_t row_index = 0;
+  uint32_t required_index = 0;  // In GuardSettings::required_fields.
+};
+
 struct ScoreRequest {
   std::string rows;        // RowBatch::Encode.
   uint32_t row_count = 0;  // From 1 to kMaxRowsPerRequest.
@@ -43,6 +49,8 @@ struct ScoreRequest {
   std::stop_token cancellation;
   uint64_t connection_id = 0;     // Open connections differ in it, and get equal shares.
   float max_input_magnitude = 1;  // RowBatch::GetMaxMagnitude.
+  // By ascending row. The service fails with kInvalidArgument unless all of them are suspended.
+  std::vector<AbsentField> absent_fields;
 };
 
 // When a request reached each stage. The version read and the pass both start at `cut_time`.
@@ -102,6 +110,7 @@ struct StatusReply {
   std::optional<wire::ClusterReport> report;
   // A partition of which this gateway reaches no server that holds `current`.
   std::optional<PartitionId> unreachable_partition;
+  std::optional<wire::GuardReport> guards;  // At `current` or a later version.
 
   bool CanScore(TimePoint now) const {
     return current && now - current->committed_after < kMaxVersionAge && !unreachable_partition &&

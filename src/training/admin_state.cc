@@ -37,6 +37,13 @@ std::string DescribeAction(const wire::AdminAction& action) {
   if (action.has_snapshot_version())
     text += fmt::format(", snapshot {}", action.snapshot_version());
   if (request.has_rates()) text += ", " + request.rates().ShortDebugString();
+  if (request.has_max_negative_run())
+    text += fmt::format(", max_negative_run {}", request.max_negative_run());
+  if (request.has_max_positive_run())
+    text += fmt::format(", max_positive_run {}", request.max_positive_run());
+  if (!request.field().empty()) {
+    text += fmt::format(", field \"{}\"", absl::Utf8SafeCHexEscape(request.field()));
+  }
   if (action.error_code() != 0) text += ", refused: " + action.error();
   return text;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/guards.h"
 #include "runtime/record_parameters.h"
 #include "runtime/training_rates.h"
 #include "training/admin_state.h"
@@ -18,6 +19,7 @@ wire::Record MakeSnapshotRecord(const wire::Record& record) {
   snapshot.set_digest(record.digest());
   runtime::SetGlobalParameters(snapshot, runtime::GetGlobalParameters(record));
   snapshot.set_applied_rows(record.applied_rows());
+  if (record.has_label_run()) *snapshot.mutable_label_run() = record.label_run();
   return snapshot;
 }
 
@@ -41,6 +43,7 @@ bool Administrator::LoadState(const wire::Record& head) {
     state_ = table.admin_state();
     was_snapshot_due_at_takeover_ = IsAutomaticSnapshotDue(head);
     UpdatePauses();
+    UpdateRunLimits(head);
   }
   return state_.has_value();
 }
@@ -56,6 +59,11 @@ void Administrator::UpdatePauses() {
     pauses.reason_for_all = "training is paused until an admin runs `neurocut training resume`";
   }
   parts_.batches.set_pauses(std::move(pauses));
+}
+
+void Administrator::UpdateRunLimits(const wire::Record& head) {
+  parts_.batches.UpdateLabelRuns({runtime::GetRunLimits(parts_.settings.guards, head),
+                                  runtime::ReadLabelRun(head.label_run())});
 }
 
 bool Administrator::HaveServersReported() const {
@@ -337,6 +345,14 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
           runtime::ChangeRates(runtime::GetRates(parts_.settings, head), request.rates()));
       return OkStatus();
     }
+    case Request::SET_RUN_LIMITS:
+    case Request::SUSPEND_REQUIRED_FIELDS:
+    case Request::RESTORE_REQUIRED_FIELDS: {
+      ASSIGN_OR_RETURN(wire::Guards guards,
+                       runtime::ChangeGuards(parts_.settings.guards, head, request));
+      *record.mutable_guards() = std::move(guards);
+      return OkStatus();
+    }
     case Request::SET_RETENTION:
       state.set_retention_megabytes(request.retention_megabytes());
       return OkStatus();
@@ -357,6 +373,7 @@ Status Administrator::FillRollbackRecord(model::Digest partition_digest_sum,
                      "the servers prepared digest {:016x}, but snapshot {} has {:016x}",
                      record.digest(), snapshot.version(), snapshot.digest());
   }
+  *record.mutable_label_run() = snapshot.label_run();
   // No replay then crosses the rollback.
   record.mutable_checkpoint()->set_version(record.version());
   *record.mutable_checkpoint()->mutable_state() = snapshot.state();
@@ -381,6 +398,7 @@ void Administrator::ObserveCommitEnd(const wire::Record& head) {
     }
     UpdatePauses();
   }
+  UpdateRunLimits(head);
   requests_.ObserveCommitEnd(head,
                              [&](const Request& request) { return MakeReply(request, head); });
 }
@@ -402,6 +420,7 @@ std::optional<wire::AdminReply> Administrator::MakeReply(const Request& request,
     }
   }
   *reply.mutable_rates() = runtime::GetRates(parts_.settings, head);
+  *reply.mutable_guards() = runtime::MakeGuardReport(parts_.settings.guards, head);
   reply.set_snapshot_budget_bytes(snapshots_.GetBudgetBytes());
   return reply;
 }

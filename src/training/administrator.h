@@ -88,6 +88,7 @@ class Administrator {
   std::optional<wire::AdminReply> MakeReply(const wire::AdminRequest& request,
                                             const wire::Record& head) const;
   void UpdatePauses();
+  void UpdateRunLimits(const wire::Record& head);
 
   const Parts parts_;
   const CheckpointInventory inventory_{parts_.environment.topology(), parts_.replicas};

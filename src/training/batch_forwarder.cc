@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/error_name.h"
 #include "storage/log_files.h"
+#include "training/label_runs.h"
 
 namespace neurocut::training {
 namespace {
@@ -64,6 +65,13 @@ StatusCode GetRefusalCode(wire::Outcome::Kind kind) {
                                            : StatusCode::kUnavailable;
 }
 
+Status MakeRefusal(const wire::Outcome& outcome) {
+  if (outcome.kind() == wire::Outcome::LABEL_RUN_EXCEEDED) {
+    return AttachErrorName(absl::AlreadyExistsError(outcome.message()), kLabelRunExceeded);
+  }
+  return {GetRefusalCode(outcome.kind()), outcome.message()};
+}
+
 }  // namespace
 
 Status BatchForwarder::CheckCapacity(const std::string& producer_id) const {
@@ -111,6 +119,7 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   entry.submission.set_request_id(request_id);
   entry.submission.set_returns_logits(request.return_logits);
   entry.submission.set_max_step_rows(request.max_step_rows);
+  *entry.submission.mutable_label_runs() = SummarizeLabels(request.labels);
   wire::Batch& batch = entry.batch;
   entry.byte_count = byte_count;
   byte_count_ += byte_count;
@@ -278,10 +287,11 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
     case wire::Outcome::ROW_KEY_CONFLICT:
     case wire::Outcome::OVERLOADED:
     case wire::Outcome::FAILED:
+    case wire::Outcome::LABEL_RUN_EXCEEDED:
     case wire::Outcome::PAUSED:
       // "Nothing was applied" may be said only if no other submission can still be applied.
       if (!is_only_submission) return Answer(found, MakeUnknownOutcome(outcome.message()));
-      return Answer(found, Status(GetRefusalCode(outcome.kind()), outcome.message()));
+      return Answer(found, MakeRefusal(outcome));
     case wire::Outcome::SEGMENT_EXPIRED:
       // A segment that was lost needs no longer lifetime, which would delay trimming the log.
       if (GetKnownVersion().value() + environment_.tuning().steps.segment_lifetime_versions / 2 >=

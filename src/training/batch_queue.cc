@@ -145,9 +145,10 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
       uint64_t& finish_time = backlogs_[batch.producer_id()].virtual_finish_time;
       finish_time = std::max(finish_time, virtual_time_) + size;
       const auto entry = waiting_.emplace(
-          finish_time, LoggedBatch{std::move(batch), runtime::GetSegmentKey(submission.segment()),
-                                   submission.position(), Version(submission.last_version()), size,
-                                   submission.max_step_rows()});
+          finish_time,
+          LoggedBatch{std::move(batch), runtime::GetSegmentKey(submission.segment()),
+                      submission.position(), Version(submission.last_version()), size,
+                      submission.max_step_rows(), std::move(*submission.mutable_label_runs())});
       CountWaiting(entry->second, 1);
     }
   }
@@ -245,6 +246,7 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
       failed_batch_count_ == 0 ? kMaxBatchesPerStep : (failed_batch_count_ + 1) / 2;
   StepRowLimits row_limits;
   FirstBatchIsolation first_batches;
+  LabelRunAdmission label_runs = label_runs_;
   for (auto next = waiting_.begin(); next != waiting_.end() && taken.size() < max_batch_count;) {
     if (first_batches.DefersBatch(next->second.header) || row_limits.DefersBatch(next->second)) {
       ++next;
@@ -267,6 +269,9 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
     } else if (const auto found = quarantines_.find(batch.producer_id());
                found != quarantines_.end()) {
       Reject(unassigned_answers_, batch, wire::Outcome::FAILED, found->second.reason);
+    } else if (!label_runs.CheckBatch(entry).ok()) {
+      entry.first_hold_time = entry.first_hold_time.value_or(now);
+      held_batches_.push_back(std::move(entry));
     } else if (IsThrottled(batch.producer_id()) &&
                // NOLINTNEXTLINE(bugprone-branch-clone): a throttled batch must not be admitted.
                !throttled_producers.insert(batch.producer_id()).second) {
@@ -281,6 +286,7 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
     } else {
       size += entry.size;
       row_limits.AddBatch(entry);
+      label_runs.AddBatch(entry);
       first_batches.AddBatch(batch);
       taken.push_back(std::move(entry));
     }
@@ -289,6 +295,23 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
   failed_batch_count_ =
       waiting_.empty() ? 0 : failed_batch_count_ - std::min(failed_batch_count_, taken.size());
   return taken;
+}
+
+void BatchQueue::UpdateLabelRuns(LabelRunAdmission label_runs) {
+  label_runs_ = label_runs;
+  std::vector<LoggedBatch> admitted;
+  for (LoggedBatch& batch : std::exchange(held_batches_, {})) {
+    if (const Status status = label_runs_.CheckBatch(batch); status.ok()) {
+      admitted.push_back(std::move(batch));
+    } else if (label_runs_.IsNeverAdmitted(batch) ||
+               environment_.GetTime() >= *batch.first_hold_time + kMaxLabelRunDelay) {
+      Reject(unassigned_answers_, batch.header, wire::Outcome::LABEL_RUN_EXCEEDED,
+             GetMessage(status));
+    } else {
+      held_batches_.push_back(std::move(batch));
+    }
+  }
+  ReturnBatches(std::move(admitted));
 }
 
 void BatchQueue::ReturnBatches(std::vector<LoggedBatch> batches) {

@@ -15,6 +15,7 @@
 #include "dataflow/work_estimator.h"
 #include "replication/applied_batch_table.h"
 #include "runtime/environment.h"
+#include "training/label_runs.h"
 #include "training/step.h"
 
 namespace neurocut::training {
@@ -44,6 +45,10 @@ class BatchQueue {
   bool has_unassigned_answers() const { return !unassigned_answers_.empty(); }
   // Refuses the batches of paused producers, unless they are applied or in a step.
   void set_pauses(Pauses pauses) { pauses_ = std::move(pauses); }
+  // Call it with the run and the limits of each new head. A batch that would exceed a limit is held
+  // back for up to kMaxLabelRunDelay, so that a concurrent feed of the other label can end the run.
+  // It is refused only for its own rows and committed ones, never for those of a running step.
+  void UpdateLabelRuns(LabelRunAdmission label_runs);
 
   // While `max_waiting_size` or more standard rows are waiting, it refuses the batches that would
   // give their producer more than an equal share. For 2 s after the queue was empty, that limit is
@@ -127,7 +132,9 @@ class BatchQueue {
   std::map<std::string, TimePoint> throttle_end_times_;
   std::map<std::string, Quarantine> quarantines_;  // By producer.
   Pauses pauses_;
-  size_t failed_batch_count_ = 0;  // One of this many first batches makes steps fail.
+  LabelRunAdmission label_runs_;
+  std::vector<LoggedBatch> held_batches_;  // By label_runs_. They have waiters, and no backlog.
+  size_t failed_batch_count_ = 0;          // One of this many first batches makes steps fail.
   bool has_unassigned_failure_ = false;
 
   Answers unassigned_answers_;

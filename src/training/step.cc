@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <map>
 
+#include "runtime/guards.h"
 #include "runtime/record_parameters.h"
 #include "runtime/training_rates.h"
+#include "training/label_runs.h"
 
 namespace neurocut::training {
 namespace {
@@ -54,6 +56,9 @@ wire::Record MakeFirstRecord(const model::ModelSettings& settings,
   wire::Record record;
   record.set_version(settings.initial_version.value());
   record.set_applied_rows(settings.initial_applied_rows);
+  if (const model::LabelRun run = settings.guards.initial_run; run.row_count != 0) {
+    *record.mutable_label_run() = runtime::MakeLabelRunMessage(run);
+  }
   *record.mutable_state() = runtime::MakeInitialState(settings);
   record.set_digest(partition_digest_sum + model::ComputeDigest(parameters));
   runtime::SetGlobalParameters(record, parameters);
@@ -83,6 +88,8 @@ Status FillRecord(const model::ModelSettings& settings, const wire::Record& base
   runtime::SetGlobalParameters(record, parameters);
   record.set_digest(result.digest + model::ComputeDigest(parameters));
   record.set_applied_rows(base.applied_rows() + result.summary.totals.row_count);
+  *record.mutable_label_run() = runtime::MakeLabelRunMessage(
+      ExtendLabelRun(runtime::ReadLabelRun(base.label_run()), batches));
   return OkStatus();
 }
 

@@ -3,13 +3,16 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "base/time.h"
 #include "model/global_parameters.h"
 #include "runtime/identifiers.h"
+#include "wire/submissions.pb.h"
 
 namespace neurocut::training {
 
@@ -18,13 +21,15 @@ struct LoggedBatch {
   wire::Batch header;
   runtime::SegmentKey segment;
   uint32_t position = 0;
-  Version last_version;        // The segment's.
-  uint64_t size = 0;           // Estimated, in standard rows.
-  uint32_t max_step_rows = 0;  // See wire::Submission.
+  Version last_version;              // The segment's.
+  uint64_t size = 0;                 // Estimated, in standard rows.
+  uint32_t max_step_rows = 0;        // See wire::Submission.
+  wire::LabelRunSummary label_runs;  // Empty in a replay.
 
   // Set by attempts. Later attempts at the same step skip a batch with a `rejection`.
   std::string rejection;
   std::vector<float> logits;
+  std::optional<TimePoint> first_hold_time;  // See BatchQueue::UpdateLabelRuns.
 };
 
 using LabelCountsByProducer = std::map<std::string, wire::LabelCounts>;
@@ -53,8 +58,8 @@ std::vector<runtime::SegmentKey> ListSegments(std::span<const LoggedBatch> batch
 wire::Record MakeFirstRecord(const model::ModelSettings& settings,
                              model::Digest partition_digest_sum);
 
-// Fills in the segments, parameters, digest and row count of `record`, which follows `base`.
-// Fails if the servers' digests do not add up to that of `base`.
+// Fills in the segments, parameters, digest, row count and label run of `record`, which follows
+// `base`. Fails if the servers' digests do not add up to that of `base`.
 Status FillRecord(const model::ModelSettings& settings, const wire::Record& base,
                   std::span<const LoggedBatch> batches, const AttemptResult& result,
                   wire::Record& record);

@@ -200,3 +200,29 @@ tests:
         eval_time: 90m
         exp_samples:
           - {labels: '{alertname="NeurocutTrainingPaused"}', value: 1}
+
+  - name: a label run alerts near and beyond its limit, and never without one
+    interval: 1m
+    input_series:
+      - series: 'neurocut_label_run_rows{job="neurocut", label="negative"}'
+        values: 100x9 900x9 1100x60
+      - series: 'neurocut_label_run_limit{job="neurocut", label="negative"}'
+        values: 1000x80
+      - series: 'neurocut_label_run_rows{job="neurocut", label="positive"}'
+        values: 5000x80
+      - series: 'neurocut_label_run_limit{job="neurocut", label="positive"}'
+        values: 0x80
+      - series: 'neurocut_suspended_fields{job="neurocut"}'
+        values: 1x80
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 12m
+      - expr: max by (alertname, label) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="NeurocutLabelRunNearLimit", label="negative"}', value: 1}
+      - expr: max by (alertname, label) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="NeurocutLabelRunExceeded", label="negative"}', value: 1}
+          - {labels: '{alertname="NeurocutRequiredFieldSuspended"}', value: 1}

@@ -113,7 +113,10 @@ class Client:
     def score_rows(
         self, rows: Rows, *, min_version: int = 0, timeout_ms: int = DEFAULT_SCORE_TIMEOUT_MS
     ) -> Scores:
-        """Scores up to 10,000 rows at one version. `timeout_ms` applies to each attempt."""
+        """Scores up to 10,000 rows at one version. `timeout_ms` applies to each attempt.
+
+        It raises "invalid_argument" if a row has no value for a required field; see `get_guards`.
+        """
         body = self._encode_rows(rows) | {
             "min_version": min_version,
             "timeout_ms": timeout_ms,
@@ -147,7 +150,8 @@ class Client:
 
         If `sequence` is already applied, it raises "batch_conflict" for other content,
         "batch_content_unknown" if the cluster can no longer compare the content, and
-        "batch_rolled_back" if a rollback has undone this content.
+        "batch_rolled_back" if a rollback has undone this content. It raises
+        "label_run_exceeded" if the cluster would learn too many consecutive rows of one label.
         """
         body = self._encode_rows(rows) | {
             "producer_id": producer_id,
@@ -180,6 +184,12 @@ class Client:
         model = dict(self._send_request("/v1/model"))
         del model["cluster_id"]
         return model
+
+    def get_guards(self) -> dict[str, Any]:
+        """Returns the body of GET /v1/guards: the required fields, and the limits on label runs."""
+        guards = dict(self._send_request("/v1/guards"))
+        del guards["cluster_id"]
+        return guards
 
     def get_status(self) -> dict[str, Any]:
         """Returns the body of GET /v1/status, which needs the monitor right.

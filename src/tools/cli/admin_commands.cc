@@ -11,6 +11,7 @@
 #include "tools/client/admin_action.h"
 #include "tools/client/admin_summary.h"
 #include "tools/client/blocking_client.h"
+#include "tools/client/guard_summary.h"
 #include "tools/client/json_response.h"
 
 namespace neurocut::tools {
@@ -40,7 +41,7 @@ Status RunAdminCommand(AdminOptions& options, Formatter format_reply) {
   ASSIGN_OR_RETURN(const std::string text,
                    ConvertResponse(options.request.contains("action")
                                        ? SendAction(endpoints, options)
-                                       : BlockingClient(std::move(endpoints)).Get(kAdminStatePath),
+                                       : BlockingClient(endpoints).Get(kAdminStatePath),
                                    format_reply));
   return WriteOutput(text);
 }
@@ -138,6 +139,23 @@ void AddTrainingCommands(CLI::App& app) {
                           "", FormatTrainingState);
 }
 
+void AddGuardCommands(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand(
+      "guards", "Change the limits on runs of one label, or suspend required fields");
+  group.require_subcommand(1);
+  AdminCommand limits(group, "set", "Set or lift the limits on consecutive rows of one label",
+                      "set_run_limits", FormatGuardsReply);
+  limits.AddInteger("--max-negative-run", "max_negative_run", "For label 0; 0 lifts the limit");
+  limits.AddInteger("--max-positive-run", "max_positive_run", "For label 1; 0 lifts the limit");
+  AdminCommand(group, "suspend", "Score transactions that lack a required field",
+               "suspend_required_fields", FormatGuardsReply)
+      .AddText("--field", "field", "The field (default: every required field)");
+  AdminCommand(group, "restore", "End a suspension", "restore_required_fields", FormatGuardsReply)
+      .AddText("--field", "field", "The field (default: every required field)");
+  const AdminCommand show(group, "show", "Show the limits, the present run and the required fields",
+                          "", FormatGuardsReply);
+}
+
 void AddSnapshotCommands(CLI::App& app) {
   CLI::App& group =
       *app.add_subcommand("snapshot", "Manage the versions that a rollback can restore");
@@ -154,6 +172,7 @@ void AddSnapshotCommands(CLI::App& app) {
 
 void AddAdminCommands(CLI::App& app) {
   AddTrainingCommands(app);
+  AddGuardCommands(app);
   AddSnapshotCommands(app);
   AdminCommand rollback(app, "rollback", "Commit a snapshot's parameters as a new version",
                         "rollback", FormatSnapshotAction);

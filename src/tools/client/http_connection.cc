@@ -165,7 +165,7 @@ Status ToStatus(const HttpResponse& response) {
       json[message_path].is_string()) {
     const std::string_view name = json[code_path].get_ref<const std::string&>();
     const std::string& message = json[message_path].get_ref<const std::string&>();
-    if (name == kBatchContentUnknown || name == kBatchRolledBack) {
+    if (name == kBatchContentUnknown || name == kBatchRolledBack || name == kLabelRunExceeded) {
       return AttachErrorName(absl::AlreadyExistsError(message), name);
     }
     return {api::FindHttpError(&api::HttpError::name, name).code, message};

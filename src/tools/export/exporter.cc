@@ -13,6 +13,7 @@
 #include "model/directory/network_writer.h"
 #include "replication/applied_batch_table.h"
 #include "replication/expired_actions.h"
+#include "runtime/guards.h"
 #include "runtime/training_rates.h"
 #include "tools/client/blocking_client.h"
 #include "tools/export/backlog_throttle.h"
@@ -116,6 +117,7 @@ StatusOr<model::ModelFile> WriteAppliedBatchTable(const wire::ExportReply& start
   model::ModelSettings& settings = model.settings;
   const wire::Record& record = start.record();
   settings = runtime::ReplaceRates(std::move(settings), record.rates());
+  settings.guards = runtime::ExportGuardSettings(settings.guards, record);
   ReduceAdminState(table);
   auto idempotency_records =
       CopyArray<replication::AppliedBatchTable::IdempotencyRecord>(table.idempotency_records());

@@ -1,6 +1,7 @@
 #include "tools/file_scoring/score_file.h"
 
 #include <algorithm>
+#include <charconv>
 #include <deque>
 
 #include "tools/client/json_response.h"
@@ -17,6 +18,25 @@ constexpr size_t kMaxRequestsInFlight = 8;
 constexpr size_t kMaxRoundCount = 2;
 // They double after this many responses.
 constexpr size_t kResponsesPerIncrease = 64;
+
+struct RowError {
+  size_t row_index = 0;  // In the request.
+  std::string_view cause;
+};
+
+// A gateway's refusal of one row, such as for a required field, has the form "row 3: cause".
+std::optional<RowError> ParseRowError(const Status& status) {
+  constexpr std::string_view kPrefix = "row ";
+  constexpr std::string_view kSeparator = ": ";
+  const std::string_view message = GetMessage(status);
+  if (!absl::IsInvalidArgument(status) || !message.starts_with(kPrefix)) return std::nullopt;
+  size_t row_index = 0;
+  const auto [end, error] =
+      std::from_chars(message.begin() + kPrefix.size(), message.end(), row_index);
+  const std::string_view remainder(end, message.end());
+  if (error != std::errc() || !remainder.starts_with(kSeparator)) return std::nullopt;
+  return RowError{row_index, remainder.substr(kSeparator.size())};
+}
 
 class FileScorer {
  public:
@@ -76,15 +96,32 @@ class FileScorer {
     return true;
   }
 
+  // Requires that the client has no outstanding request.
+  void RestartRequests(size_t max_request_rows) {
+    max_request_rows_ = max_request_rows;
+    request_sizes_.clear();
+    sent_row_count_ = 0;
+    response_count_ = 0;
+  }
+
   Status AwaitScores() {
     const size_t row_count = request_sizes_.front();
     const std::optional<StatusOr<std::string>> body =
         client_.AwaitResponseOrCancel(max_request_rows_ > 1 ? kMaxRoundCount : SIZE_MAX);
     if (!body) {
-      max_request_rows_ = std::max<size_t>(row_count / 4, 1);
-      request_sizes_.clear();
-      sent_row_count_ = 0;
-      response_count_ = 0;
+      RestartRequests(std::max<size_t>(row_count / 4, 1));
+      return OkStatus();
+    }
+    if (const auto error = ParseRowError(body->status()); error && error->row_index < row_count) {
+      if (error->row_index == 0) {
+        return MakeError(StatusCode::kInvalidArgument, "line {}: {}", rows_.front().line_number,
+                         error->cause);
+      }
+      // The rows before the refused one get a request of their own.
+      for (size_t index = 1; index < request_sizes_.size(); ++index) {
+        client_.AwaitResponse().IgnoreError();
+      }
+      RestartRequests(error->row_index);
       return OkStatus();
     }
     const ParsedReply* reply = body->ok() ? parser_.ParseScoreReply(**body) : nullptr;

@@ -1,13 +1,17 @@
 #include "tools/tables/label_run_limits.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "tools/client/blocking_client.h"
+#include "tools/client/json_response.h"
 
 namespace neurocut::tools {
 namespace {
 
 // The limit of the rarer label. That of the other label is the row count in which this many rows
 // of the rarer one are expected. journal/guards.md has the measurements.
-constexpr double kRareLabelRunLimit = 256;
+constexpr double kRareLabelRunLimit = 150;
 // Of a limit to the longest run of an ungrouped file.
 constexpr uint64_t kLongestRunMargin = 4;
 // A file is grouped by a label if this share of that label's rows is in runs beyond its limit.
@@ -42,22 +46,38 @@ model::LabelRunLimits LabelRunProfile::DeriveLimits() const {
   return limits;
 }
 
-Status LabelRunChecker::AddRow(bool label, uint64_t line_number) {
-  if (label != run_.label) earlier_row_count_ = 0;
-  run_.AppendRows(label, 1);
-  if (run_.row_count == earlier_row_count_ + 1) first_line_number_ = line_number;
-  if (!run_.Exceeds(limits_)) return OkStatus();
-  const std::string_view label_name = model::kLabelNames[label];
-  return MakeError(
-      StatusCode::kInvalidArgument,
-      "the rows from line {} to line {} are all {}{}, which exceeds the cluster's limit of {} "
-      "consecutive {} rows and would bias every score; put both labels into one file, in time "
-      "order or with --shuffle, or lift the limit with `neurocut guards set --max-{}-run 0`",
-      first_line_number_, line_number, label_name,
-      earlier_row_count_ == 0
-          ? ""
-          : fmt::format(", as are the last {} rows that the cluster learned", earlier_row_count_),
-      limits_[label], label_name, label_name);
+Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun cluster_run,
+                      const std::vector<bool>& labels, RowDescriber describe_row) {
+  model::LabelRun run = cluster_run;
+  for (size_t begin = 0, end = 0; begin < labels.size(); begin = end) {
+    while (end < labels.size() && labels[end] == labels[begin]) ++end;
+    run.AppendRows(labels[begin], end - begin);
+    if (!run.Exceeds(limits)) continue;
+    const uint64_t earlier_row_count = run.row_count - (end - begin);
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "the {1} rows from {2} to {3} are all {0}{4}, which would bias every score; the cluster's "
+        "limit is {5} consecutive {0} rows. Put both labels into one file, in time order or with "
+        "--shuffle, or lift the limit with `neurocut guards set --max-{0}-run 0`",
+        model::kLabelNames[run.label], end - begin, describe_row(begin), describe_row(end - 1),
+        earlier_row_count == 0
+            ? ""
+            : fmt::format(", like the last {} rows that the cluster learned", earlier_row_count),
+        limits[run.label]);
+  }
+  return OkStatus();
+}
+
+Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,
+                      RowDescriber describe_row) {
+  const auto read_guards = [](const nlohmann::json& guards) {
+    return std::pair(
+        model::LabelRunLimits{guards.at("max_negative_run").get<uint64_t>(),
+                              guards.at("max_positive_run").get<uint64_t>()},
+        model::LabelRun{guards.at("run_label") == 1, guards.at("run_rows").get<uint64_t>()});
+  };
+  ASSIGN_OR_RETURN(const auto guards, ConvertResponse(client.Get("/v1/guards"), read_guards));
+  return CheckLabelRuns(guards.first, guards.second, labels, describe_row);
 }
 
 }  // namespace neurocut::tools

@@ -1,14 +1,20 @@
 // The limits on runs of one label, for the rows of a file. See journal/guards.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <cstdint>
 #include <map>
+#include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "model/label_run.h"
 
 namespace neurocut::tools {
+
+class BlockingClient;
 
 // Derives a model's limits from a file's labels. For n rows it holds O(sqrt(n)) entries.
 // Not thread-safe.
@@ -27,23 +33,16 @@ class LabelRunProfile {
   std::array<std::map<uint64_t, uint64_t>, 2> run_counts_by_length_;  // Without run_.
 };
 
-// Predicts whether a cluster would refuse some of the rows that a client is about to send.
-// Not thread-safe.
-class LabelRunChecker {
- public:
-  // `cluster_run` is the run that the first row continues.
-  LabelRunChecker(model::LabelRunLimits limits, model::LabelRun cluster_run)
-      : limits_(limits), run_(cluster_run), earlier_row_count_(cluster_run.row_count) {}
+// Names a row for an error message, such as "line 7 of a.csv".
+using RowDescriber = absl::FunctionRef<std::string(size_t index)>;
 
-  // Takes the rows that will be sent, in that order. Fails with kInvalidArgument at a row that
-  // extends the run beyond its limit. The message names the lines and the remedies.
-  Status AddRow(bool label, uint64_t line_number);
-
- private:
-  model::LabelRunLimits limits_;
-  model::LabelRun run_;
-  uint64_t earlier_row_count_;      // The rows of run_ that the cluster has already applied.
-  uint64_t first_line_number_ = 0;  // Of the other rows of run_.
-};
+// Predicts whether a cluster with `limits` would refuse some of the rows with `labels`, if they
+// follow `cluster_run` in this order. If so, it fails with kInvalidArgument, and names the rows and
+// the remedies.
+Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun cluster_run,
+                      const std::vector<bool>& labels, RowDescriber describe_row);
+// The same, with the limits and the run that the cluster has now.
+Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,
+                      RowDescriber describe_row);
 
 }  // namespace neurocut::tools

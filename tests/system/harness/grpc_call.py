@@ -9,8 +9,8 @@ import h2.connection
 from harness.processes import TIMEOUT_SECONDS
 
 
-def call_grpc_method(gateway, method):
-    """Sends one empty message, and returns the gRPC status code and the reply's bytes."""
+def call_grpc_method(gateway, method, message=b""):
+    """Sends one serialized message, and returns the gRPC status code and the reply's bytes."""
     url = urlsplit(gateway.url)
     headers = {":method": "POST", ":scheme": "https", ":authority": url.netloc}
     headers |= {":path": f"/{method}", "content-type": "application/grpc"}
@@ -19,7 +19,7 @@ def call_grpc_method(gateway, method):
     session = h2.connection.H2Connection()
     session.initiate_connection()
     session.send_headers(1, headers.items())
-    session.send_data(1, bytes(5), end_stream=True)
+    session.send_data(1, len(message).to_bytes(5, "big") + message, end_stream=True)
     context = ssl.create_default_context(cafile=gateway.ca_file)
     context.set_alpn_protocols(["h2"])
     connection = socket.create_connection((url.hostname, url.port), timeout=TIMEOUT_SECONDS)

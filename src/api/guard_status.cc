@@ -1,0 +1,40 @@
+#include "api/guard_status.h"
+
+#include <nlohmann/json.hpp>
+
+#include "model/label_run.h"
+
+namespace neurocut::api {
+
+nlohmann::ordered_json DescribeGuards(const wire::GuardReport& report) {
+  const auto list_names = [](const auto& names) {
+    return std::vector<std::string>(names.begin(), names.end());
+  };
+  return {{"run_label", report.label_run().label() ? 1 : 0},
+          {"run_rows", report.label_run().row_count()},
+          {"max_negative_run", report.max_negative_run()},
+          {"max_positive_run", report.max_positive_run()},
+          {"model_max_negative_run", report.model_max_negative_run()},
+          {"model_max_positive_run", report.model_max_positive_run()},
+          {"required_fields", list_names(report.required_fields())},
+          {"suspended_fields", list_names(report.suspended_fields())}};
+}
+
+void AppendGuardMetrics(const wire::GuardReport& report, Families& families) {
+  const auto make_labels = [](bool label) {
+    return Labels{{"label", std::string(model::kLabelNames[label])}};
+  };
+  const wire::LabelRun& run = report.label_run();
+  auto& runs =
+      AddFamily("label_run_rows", "The latest applied rows that have this label.", families);
+  for (const bool label : {false, true}) {
+    AddSeries(runs, run.label() == label ? run.row_count() : 0, make_labels(label));
+  }
+  auto& limits = AddFamily("label_run_limit", "The limit on that run, or 0 for none.", families);
+  AddSeries(limits, report.max_negative_run(), make_labels(false));
+  AddSeries(limits, report.max_positive_run(), make_labels(true));
+  AddValue("suspended_fields", "Required fields that a score may lack.",
+           report.suspended_fields_size(), families);
+}
+
+}  // namespace neurocut::api

@@ -1,0 +1,110 @@
+#include "runtime/guards.h"
+
+#include <algorithm>
+
+namespace neurocut::runtime {
+namespace {
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+
+Status ChangeRunLimits(const wire::AdminRequest& request, model::LabelRunLimits& limits) {
+  if (!request.has_max_negative_run() && !request.has_max_positive_run()) {
+    return MakeError(kInvalid, "neither max_negative_run nor max_positive_run is given");
+  }
+  if (request.has_max_negative_run()) limits[0] = request.max_negative_run();
+  if (request.has_max_positive_run()) limits[1] = request.max_positive_run();
+  if (std::ranges::max(limits) <= model::kMaxLabelRunLimit) return OkStatus();
+  return MakeError(kInvalid, "a run limit is {}; expected at most {}, or 0 for no limit",
+                   std::ranges::max(limits), model::kMaxLabelRunLimit);
+}
+
+}  // namespace
+
+model::LabelRun ReadLabelRun(const wire::LabelRun& message) {
+  return {.label = message.label(), .row_count = message.row_count()};
+}
+
+wire::LabelRun MakeLabelRunMessage(model::LabelRun run) {
+  wire::LabelRun message;
+  message.set_label(run.label);
+  message.set_row_count(run.row_count);
+  return message;
+}
+
+model::LabelRunLimits GetRunLimits(const model::GuardSettings& settings,
+                                   const wire::Record& record) {
+  if (!record.has_guards()) return settings.run_limits;
+  return {record.guards().max_negative_run(), record.guards().max_positive_run()};
+}
+
+bool IsFieldSuspended(const model::GuardSettings& settings, const wire::Record& record,
+                      uint32_t required_index) {
+  NEUROCUT_CHECK(required_index < settings.required_fields.size());
+  if (!record.has_guards()) {
+    return std::ranges::count(settings.suspended_fields,
+                              settings.required_fields[required_index]) != 0;
+  }
+  const std::string& bits = record.guards().suspended_fields();
+  return required_index / 8 < bits.size() &&
+         (static_cast<uint8_t>(bits[required_index / 8]) >> required_index % 8 & 1) != 0;
+}
+
+wire::GuardReport MakeGuardReport(const model::GuardSettings& settings,
+                                  const wire::Record& record) {
+  wire::GuardReport report;
+  *report.mutable_label_run() = record.label_run();
+  const model::LabelRunLimits limits = GetRunLimits(settings, record);
+  report.set_max_negative_run(limits[0]);
+  report.set_max_positive_run(limits[1]);
+  report.set_model_max_negative_run(settings.run_limits[0]);
+  report.set_model_max_positive_run(settings.run_limits[1]);
+  for (uint32_t index = 0; const std::string& name : settings.required_fields) {
+    *(IsFieldSuspended(settings, record, index++) ? report.add_suspended_fields()
+                                                  : report.add_required_fields()) = name;
+  }
+  return report;
+}
+
+model::GuardSettings ExportGuardSettings(const model::GuardSettings& settings,
+                                         const wire::Record& record) {
+  const wire::GuardReport report = MakeGuardReport(settings, record);
+  model::GuardSettings exported{
+      .run_limits = GetRunLimits(settings, record),
+      .required_fields = settings.required_fields,
+      .suspended_fields = {report.suspended_fields().begin(), report.suspended_fields().end()}};
+  // The export of a model without limits gets no [guards] table.
+  if (exported.run_limits != model::LabelRunLimits{}) {
+    exported.initial_run = ReadLabelRun(record.label_run());
+  }
+  return exported;
+}
+
+StatusOr<wire::Guards> ChangeGuards(const model::GuardSettings& settings,
+                                    const wire::Record& record, const wire::AdminRequest& request) {
+  const std::vector<std::string>& names = settings.required_fields;
+  const bool changes_fields = request.kind() != wire::AdminRequest::SET_RUN_LIMITS;
+  model::LabelRunLimits limits = GetRunLimits(settings, record);
+  if (!changes_fields) {
+    RETURN_IF_ERROR(ChangeRunLimits(request, limits));
+  } else if (names.empty()) {
+    return MakeError(kInvalid, "the model has no guards.required_fields");
+  } else if (!request.field().empty() && std::ranges::count(names, request.field()) == 0) {
+    return MakeError(kInvalid, "field is not in the model's guards.required_fields");
+  }
+  wire::Guards guards;
+  guards.set_max_negative_run(limits[0]);
+  guards.set_max_positive_run(limits[1]);
+  std::string& bits = *guards.mutable_suspended_fields();
+  for (uint32_t index = 0; index < names.size(); ++index) {
+    const bool is_selected =
+        changes_fields && (request.field().empty() || request.field() == names[index]);
+    if (is_selected ? request.kind() == wire::AdminRequest::SUSPEND_REQUIRED_FIELDS
+                    : IsFieldSuspended(settings, record, index)) {
+      bits.resize(index / 8 + 1);
+      bits.back() = static_cast<char>(bits.back() | 1 << index % 8);
+    }
+  }
+  return guards;
+}
+
+}  // namespace neurocut::runtime

@@ -1,0 +1,34 @@
+// The guards that apply at a version: the model's [guards], as admin actions have changed them.
+// See docs/guards.md.
+#pragma once
+
+#include <cstdint>
+
+#include "base/status.h"
+#include "model/guard_settings.h"
+#include "wire/log.pb.h"
+#include "wire/status.pb.h"
+
+namespace neurocut::runtime {
+
+model::LabelRun ReadLabelRun(const wire::LabelRun& message);
+wire::LabelRun MakeLabelRunMessage(model::LabelRun run);
+
+// In these functions, `settings` must be those of the cluster that has committed `record`.
+model::LabelRunLimits GetRunLimits(const model::GuardSettings& settings,
+                                   const wire::Record& record);
+// `required_index` is an index of settings.required_fields.
+bool IsFieldSuspended(const model::GuardSettings& settings, const wire::Record& record,
+                      uint32_t required_index);
+wire::GuardReport MakeGuardReport(const model::GuardSettings& settings, const wire::Record& record);
+// The settings of a cluster that continues from `record`.
+model::GuardSettings ExportGuardSettings(const model::GuardSettings& settings,
+                                         const wire::Record& record);
+
+// Returns the guards after `request`, which is a SET_RUN_LIMITS, SUSPEND_REQUIRED_FIELDS or
+// RESTORE_REQUIRED_FIELDS. Fails with kInvalidArgument if it has no limit or one above
+// kMaxLabelRunLimit, or selects no required field.
+StatusOr<wire::Guards> ChangeGuards(const model::GuardSettings& settings,
+                                    const wire::Record& record, const wire::AdminRequest& request);
+
+}  // namespace neurocut::runtime

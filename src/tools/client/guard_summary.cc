@@ -1,0 +1,70 @@
+#include "tools/client/guard_summary.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "model/label_run.h"
+
+namespace neurocut::tools {
+namespace {
+
+using Json = nlohmann::json;
+
+uint64_t GetLimit(const Json& guards, bool label, std::string_view key_prefix = "") {
+  return guards.at(fmt::format("{}max_{}_run", key_prefix, model::kLabelNames[label]));
+}
+
+std::string FormatLimit(uint64_t limit) { return limit == 0 ? "none" : std::to_string(limit); }
+
+// Users' text is printed as JSON, which escapes control characters.
+std::string FormatNames(const Json& names) {
+  std::string text;
+  for (const Json& name : names) text += (text.empty() ? "" : ", ") + name.dump();
+  return text.empty() ? "none" : text;
+}
+
+std::string FormatRun(const Json& guards) {
+  return fmt::format("the last {} rows were {}", guards.at("run_rows").get<uint64_t>(),
+                     model::kLabelNames[guards.at("run_label") == 1]);
+}
+
+}  // namespace
+
+std::string FormatGuardsReply(const Json& reply) {
+  const Json& guards = reply.at("guards");
+  std::string text;
+  if (reply.contains("action")) {
+    text = fmt::format("Committed as version {}.\n", reply.at("action").at("version").dump());
+  }
+  for (const bool label : {false, true}) {
+    const uint64_t limit = GetLimit(guards, label);
+    const uint64_t model_limit = GetLimit(guards, label, "model_");
+    text += fmt::format(
+        "Limit on consecutive {} rows: {}{}\n", model::kLabelNames[label], FormatLimit(limit),
+        limit == model_limit ? "" : fmt::format(" (in the model: {})", FormatLimit(model_limit)));
+  }
+  if (guards.at("run_rows") != 0) text += fmt::format("Present run: {}\n", FormatRun(guards));
+  return text + fmt::format("Required fields: {}\nSuspended requirements: {}\n",
+                            FormatNames(guards.at("required_fields")),
+                            FormatNames(guards.at("suspended_fields")));
+}
+
+std::vector<std::string> ListGuardWarnings(const Json& guards) {
+  std::vector<std::string> warnings;
+  if (const uint64_t limit = GetLimit(guards, guards.at("run_label") == 1);
+      limit != 0 && guards.at("run_rows").get<uint64_t>() > limit / 2) {
+    warnings.push_back(fmt::format("{}; the limit is {}", FormatRun(guards), limit));
+  }
+  for (const bool label : {false, true}) {
+    if (GetLimit(guards, label) != 0 || GetLimit(guards, label, "model_") == 0) continue;
+    warnings.push_back(
+        fmt::format("the limit on consecutive {} rows is lifted", model::kLabelNames[label]));
+  }
+  for (const Json& name : guards.at("suspended_fields")) {
+    warnings.push_back(fmt::format("the requirement of field {} is suspended", name.dump()));
+  }
+  return warnings;
+}
+
+}  // namespace neurocut::tools

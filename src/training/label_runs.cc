@@ -1,0 +1,65 @@
+#include "training/label_runs.h"
+
+#include <algorithm>
+#include <array>
+
+#include "runtime/guards.h"
+
+namespace neurocut::training {
+namespace {
+
+// A refusal would block a stream for ever, because it cannot reorder its rows. A batch that claims
+// a range of sequences is therefore to be exempt here: it still extends the run, and so raises the
+// alert NeurocutLabelRunExceeded. No batch can claim a range yet.
+bool IsExemptFromLimits(const wire::Batch& /*header*/) { return false; }
+
+}  // namespace
+
+wire::LabelRunSummary SummarizeLabels(std::string_view labels) {
+  wire::LabelRunSummary summary;
+  std::array<uint32_t, 2> longest_runs{};
+  model::LabelRun run;
+  for (size_t begin = 0; begin < labels.size(); begin += run.row_count) {
+    const size_t end = std::min(labels.find_first_not_of(labels[begin], begin), labels.size());
+    run = {.label = labels[begin] != 0, .row_count = end - begin};
+    longest_runs[run.label] = std::max<uint32_t>(longest_runs[run.label], run.row_count);
+    if (begin == 0) *summary.mutable_first_run() = runtime::MakeLabelRunMessage(run);
+  }
+  if (run.row_count != labels.size()) {
+    *summary.mutable_last_run() = runtime::MakeLabelRunMessage(run);
+  }
+  summary.set_longest_negative_run(longest_runs[0]);
+  summary.set_longest_positive_run(longest_runs[1]);
+  return summary;
+}
+
+model::LabelRun ExtendLabelRun(model::LabelRun run, std::span<const LoggedBatch> batches) {
+  for (const LoggedBatch& batch : batches) {
+    const wire::LabelRunSummary& runs = batch.label_runs;
+    if (!batch.rejection.empty() || !runs.has_first_run()) continue;
+    run.AppendRows(runs.first_run().label(), runs.first_run().row_count());
+    if (runs.has_last_run()) run = runtime::ReadLabelRun(runs.last_run());
+  }
+  return run;
+}
+
+Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
+  const wire::LabelRunSummary& runs = batch.label_runs;
+  if (!runs.has_first_run() || IsExemptFromLimits(batch.header)) return OkStatus();
+  model::LabelRun joined_run = run_;
+  joined_run.AppendRows(runs.first_run().label(), runs.first_run().row_count());
+  for (const model::LabelRun run : {joined_run, model::LabelRun{false, runs.longest_negative_run()},
+                                    model::LabelRun{true, runs.longest_positive_run()}}) {
+    if (!run.Exceeds(limits_)) continue;
+    return MakeError(
+        StatusCode::kAlreadyExists,
+        "with this batch the cluster would learn {1} {0} rows in a row, which would bias every "
+        "score; the limit is {2}, and nothing was applied. Send these rows mixed with {3} ones, or "
+        "lift the limit with `neurocut guards set --max-{0}-run 0` (admin action set_run_limits)",
+        model::kLabelNames[run.label], run.row_count, limits_[run.label],
+        model::kLabelNames[!run.label]);
+  }
+  return OkStatus();
+}
+
+}  // namespace neurocut::training

@@ -1,0 +1,46 @@
+// Enforcement of the limits on consecutive rows of one label. See docs/guards.md.
+//
+// The batches of a step count in the order in which the coordinator took them. Each record holds
+// the resulting run, so nothing is rebuilt after a takeover or a restart.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "base/status.h"
+#include "model/label_run.h"
+#include "training/step.h"
+
+namespace neurocut::training {
+
+// How long a batch waits for a run to end. Far below the timeout of a training request.
+inline constexpr Duration kMaxLabelRunDelay = 1s;
+
+// `labels` has one byte, 0 or 1, for each row.
+wire::LabelRunSummary SummarizeLabels(std::string_view labels);
+
+// Returns the run after a step that follows `run`. Rejected batches do not count.
+model::LabelRun ExtendLabelRun(model::LabelRun run, std::span<const LoggedBatch> batches);
+
+// Decides which batches may join one step. A copy continues independently. Not thread-safe.
+class LabelRunAdmission {
+ public:
+  LabelRunAdmission() = default;  // Admits every batch.
+  // `run` is that of the version which the step follows.
+  LabelRunAdmission(model::LabelRunLimits limits, model::LabelRun run)
+      : limits_(limits), run_(run) {}
+
+  // Fails with a message for the client if `batch` would extend a run beyond its limit.
+  Status CheckBatch(const LoggedBatch& batch) const;
+  // Whether CheckBatch fails after any other batches too.
+  bool IsNeverAdmitted(const LoggedBatch& batch) const {
+    return !LabelRunAdmission(limits_, {}).CheckBatch(batch).ok();
+  }
+  void AddBatch(const LoggedBatch& batch) { run_ = ExtendLabelRun(run_, {&batch, 1}); }
+
+ private:
+  model::LabelRunLimits limits_{};
+  model::LabelRun run_;
+};
+
+}  // namespace neurocut::training

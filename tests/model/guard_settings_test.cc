@@ -1,0 +1,44 @@
+#include "model/guard_settings.h"
+
+#include <gmock/gmock.h>
+
+#include "model/directory/model_file.h"
+#include "model/settings_checks.h"
+
+namespace neurocut::model {
+namespace {
+
+using testing::HasSubstr;
+
+StatusOr<ModelFile> ParseWithGuards(std::string_view keys) {
+  return ParseModelFile(fmt::format(
+      "network.layer_sizes = [8]\n[features]\nnumeric = ['a', 'b\"']\n[guards]\n{}", keys));
+}
+
+TEST(GuardSettingsTest, EachKeySurvivesAnExportAndChangesTheFingerprint) {
+  std::string keys;
+  uint64_t previous_hash = HashSettings(ParseWithGuards(keys).value().settings);
+  for (const char* key :
+       {"max_negative_run = 9", "max_positive_run = 3", "required_fields = ['b\"', 'a']",
+        "suspended_fields = ['b\"']", "run_rows = 2", "run_label = 1"}) {
+    const ModelFile model = ParseWithGuards(keys.append(key).append("\n")).value();
+    EXPECT_EQ(ParseModelFile(FormatModelFile(model)).value().settings.guards,
+              model.settings.guards);
+    const uint64_t hash = HashSettings(model.settings);
+    EXPECT_NE(std::exchange(previous_hash, hash), hash) << key;
+  }
+}
+
+TEST(GuardSettingsTest, InvalidKeysAreNamed) {
+  for (const auto& [keys, expected] :
+       {std::pair("required_fields = ['c']", "\"c\", which is no field"),
+        std::pair("required_fields = ['a', 'a']", "\"a\" twice"),
+        std::pair("suspended_fields = ['a']", "which is no required field"),
+        std::pair("max_positive_run = -1", "guards.max_positive_run"),
+        std::pair("max_run = 1", "guards.max_run")}) {
+    EXPECT_THAT(GetMessage(ParseWithGuards(keys).status()), HasSubstr(expected));
+  }
+}
+
+}  // namespace
+}  // namespace neurocut::model

@@ -1,0 +1,89 @@
+#include "tools/tables/label_run_limits.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace neurocut::tools {
+namespace {
+
+using testing::HasSubstr;
+
+void AppendLabels(Random& random, size_t row_count, double positive_share,
+                  std::vector<bool>& labels) {
+  for (size_t index = 0; index < row_count; ++index) {
+    labels.push_back(random.DrawBool(positive_share));
+  }
+}
+
+model::LabelRunLimits DeriveLimits(const std::vector<bool>& labels) {
+  LabelRunProfile profile;
+  for (const bool label : labels) profile.AddRow(label);
+  return profile.DeriveLimits();
+}
+
+Status CheckLabels(const model::LabelRunLimits& limits, const std::vector<bool>& labels,
+                   model::LabelRun cluster_run = {}) {
+  return CheckLabelRuns(limits, cluster_run, labels,
+                        [](size_t index) { return fmt::format("line {}", index + 1); });
+}
+
+TEST(LabelRunLimitsTest, DriftAndAttackWavesPassTheLimitsOfASmallSample) {
+  Random random(1);
+  for (const double positive_share : {0.002, 0.01, 0.1, 0.5, 0.97}) {
+    std::vector<bool> labels;
+    AppendLabels(random, 5000, positive_share, labels);
+    const model::LabelRunLimits limits = DeriveLimits(labels);
+    EXPECT_GE(std::ranges::min(limits), 100);  // One batch of the recommended size.
+    AppendLabels(random, 200'000, positive_share, labels);
+    AppendLabels(random, 5000, 0.8, labels);
+    AppendLabels(random, 200'000, positive_share / 4, labels);
+    EXPECT_EQ(CheckLabels(limits, labels), OkStatus()) << positive_share;
+  }
+}
+
+TEST(LabelRunLimitsTest, FileWithItsOwnLongRunPasses) {
+  Random random(1);
+  std::vector<bool> labels;
+  AppendLabels(random, 20'000, 0.3, labels);
+  AppendLabels(random, 1000, 0, labels);
+  const model::LabelRunLimits limits = DeriveLimits(labels);
+  AppendLabels(random, 1000, 0, labels);
+  EXPECT_EQ(CheckLabels(limits, labels), OkStatus());
+}
+
+TEST(LabelRunLimitsTest, GroupedFileGetsTheLimitsOfAMixedOneAndFailsThem) {
+  Random random(1);
+  for (const size_t period_count : {1, 10}) {
+    std::vector<bool> mixed_labels;
+    std::vector<bool> grouped_labels;
+    for (size_t period = 0; period < period_count; ++period) {
+      AppendLabels(random, 50'000, 0.01, mixed_labels);
+      const auto positive_count = std::count(mixed_labels.end() - 50'000, mixed_labels.end(), true);
+      AppendLabels(random, 50'000 - positive_count, 0, grouped_labels);
+      AppendLabels(random, positive_count, 1, grouped_labels);
+    }
+    EXPECT_EQ(DeriveLimits(grouped_labels), DeriveLimits(mixed_labels));
+    EXPECT_FALSE(CheckLabels(DeriveLimits(grouped_labels), grouped_labels).ok());
+  }
+}
+
+TEST(LabelRunLimitsTest, OneLabelGivesNoLimits) {
+  EXPECT_EQ(DeriveLimits({}), model::LabelRunLimits{});
+  EXPECT_EQ(DeriveLimits({true, true}), model::LabelRunLimits{});
+}
+
+TEST(LabelRunLimitsTest, FileContinuesTheRunOfTheCluster) {
+  const std::vector<bool> labels = {true, true, false, true, true, true};
+  EXPECT_EQ(CheckLabels({0, 3}, labels, {true, 1}), OkStatus());
+  EXPECT_EQ(CheckLabels({1, 3}, labels, {false, 7}), OkStatus());
+  EXPECT_THAT(GetMessage(CheckLabels({0, 3}, labels, {true, 2})),
+              HasSubstr("from line 1 to line 2 are all positive, like the last 2 rows"));
+  EXPECT_THAT(GetMessage(CheckLabels({0, 2}, labels)),
+              testing::AllOf(HasSubstr("line 4 to line 6"), HasSubstr("--max-positive-run 0")));
+}
+
+}  // namespace
+}  // namespace neurocut::tools
