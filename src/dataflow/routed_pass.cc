@@ -90,6 +90,7 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
   }
   Call& call = calls_[*index];
   call.is_answered = true;
+  if (options_.waits != nullptr) RecordReply(call, server);
   if (call.forward) {
     stage_servers_.back()[*index] = server;
     GetHedgePolicy().ObserveLatency(router_.detector_.GetTime() - hop_start_time_, row_count_);
@@ -103,6 +104,18 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
   if (options_.pass_class == wire::TRAINING && is_finished() && result().is_over_budget) {
     CancelTraces();
   }
+}
+
+void RoutedPass::RecordReply(const Call& call, NodeId server) const {
+  const TimePoint now = router_.detector_.GetTime();
+  const wire::Wait::Kind kind =
+      call.forward ? wire::Wait::FORWARD_REPLY : wire::Wait::BACKWARD_REPLY;
+  // The reply to a hedge is late because of the replica that was asked first.
+  if (call.forward && !call.forward->pending_requests().empty()) {
+    server = call.forward->pending_requests().front().node;
+  }
+  options_.waits->ObserveMessage(kind, server, now);
+  if (unanswered_count_ == 1) options_.waits->FinishWait(kind, now);
 }
 
 // The traces of such passes are the largest, and would otherwise stay until the attempt ends.

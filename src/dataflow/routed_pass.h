@@ -8,6 +8,7 @@
 
 #include "dataflow/pass.h"
 #include "dataflow/router.h"
+#include "dataflow/wait_recorder.h"
 
 namespace neurocut::dataflow {
 
@@ -23,6 +24,7 @@ struct PassOptions {
   std::string server_weights;
   float position = 0;
   bool is_replay = false;
+  WaitRecorder* waits = nullptr;  // If set, it gets a wait for each hop, and must outlive the pass.
 };
 
 struct PassFailure {
@@ -69,6 +71,7 @@ class RoutedPass {
   void StartHop();
   void SendRequest(size_t call_index, NodeId server);
   void HandleReply(NodeId server, const wire::StageReply& reply);
+  void RecordReply(const Call& call, NodeId server) const;
   void CancelTraces();
   void HandleRefusal(NodeId server, std::string_view error);
   TimePoint Advance();

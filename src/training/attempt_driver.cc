@@ -5,12 +5,14 @@
 namespace neurocut::training {
 
 AttemptDriver::AttemptDriver(dataflow::FailureDetector& environment,
-                             const model::ModelSettings& settings, AttemptPlan plan)
+                             const model::ModelSettings& settings, AttemptPlan plan,
+                             StepDelays& delays)
     : environment_(environment),
       plan_(std::move(plan)),
       participants_(plan_.view),
       start_time_(environment.GetTime()),
       progress_time_(start_time_),
+      tracer_(environment, delays, plan_.base.version()),
       passes_(environment, settings, plan_),
       stall_detector_(environment, plan_, participants_) {
   passes_.DispatchPasses();
@@ -24,6 +26,7 @@ void AttemptDriver::StartPreparing(const wire::StateId& result_state,
   phase_ = Phase::kPreparing;
   progress_time_ = environment_.GetTime();
   participants_ = next_view;
+  tracer_.ObservePrepareStart();
   preparation_.emplace(environment_, plan_, result_state, next_view, passes_.backward_counts());
 }
 
@@ -43,7 +46,7 @@ void AttemptDriver::RetainServers(const runtime::ServerSet& next_view) {
       return Fail({.failed_servers = {server}, .reason = "it has left the view"});
     participants_.Erase(server);
     plan_.view.Erase(server);
-    if (preparation_) preparation_->DropFollower(server);
+    if (preparation_ && preparation_->DropFollower(server)) tracer_.ObserveDroppedServer(server);
   }
   FinishPhaseIfComplete();
 }
@@ -89,6 +92,9 @@ void AttemptDriver::HandleProgress(NodeId server, const wire::AttemptProgress& p
 }
 
 void AttemptDriver::HandlePassReport(NodeId router, const wire::PassReport& report) {
+  if (const std::optional<TimePoint> time = passes_.FindDispatchTime(report.pass_number())) {
+    tracer_.ObservePass(router, *time, report.trace());
+  }
   if (std::optional<AttemptFailure> failure = passes_.HandleReport(router, report)) {
     return Fail(*std::move(failure));
   }
@@ -99,7 +105,10 @@ void AttemptDriver::HandlePassReport(NodeId router, const wire::PassReport& repo
 }
 
 void AttemptDriver::HandlePrepared(NodeId sender, const wire::Prepared& report) {
-  if (!report.is_declined()) return preparation_->HandleReport(report);
+  if (!report.is_declined()) {
+    tracer_.ObservePrepared(sender, report);
+    return preparation_->HandleReport(report);
+  }
   if (report.error().empty()) {
     return Fail({.failed_servers = {sender}, .reason = "it declined to prepare a step"});
   }
@@ -114,6 +123,7 @@ void AttemptDriver::FinishPhaseIfComplete() {
     return environment_.Halt(status);
   }
   phase_ = Phase::kPrepared;
+  tracer_.ObservePrepareEnd();
   progress_time_ = environment_.GetTime();
 }
 
@@ -121,10 +131,16 @@ void AttemptDriver::Fail(AttemptFailure failure) {
   NEUROCUT_CHECK(phase_ != Phase::kPrepared && phase_ != Phase::kFailed);
   phase_ = Phase::kFailed;
   failure_ = std::move(failure);
+  using enum AttemptFailure::Cause;
+  // The other causes lie in the batches.
+  if (failure_.cause == kStall || failure_.cause == kBrokenLink) {
+    tracer_.ObserveFailure(failure_.failed_servers);
+  }
 }
 
 TimePoint AttemptDriver::Advance() {
   if (!IsRunning()) return kDistantFuture;
+  tracer_.ObserveTime();
   passes_.DispatchPasses();
   if (environment_.GetTime() < stall_detector_.check_time()) return stall_detector_.check_time();
   std::optional<AttemptFailure> failure = stall_detector_.Diagnose(

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "training/attempt_tracer.h"
 #include "training/pass_phase.h"
 #include "training/prepare_phase.h"
 #include "training/stall_detector.h"
@@ -15,9 +16,9 @@ class AttemptDriver {
  public:
   enum class Phase { kRunningPasses, kPassesComplete, kPreparing, kPrepared, kFailed };
 
-  // The reference arguments must outlive this object.
+  // The reference arguments must outlive this object. Its destructor adds its trace to `delays`.
   AttemptDriver(dataflow::FailureDetector& environment, const model::ModelSettings& settings,
-                AttemptPlan plan);
+                AttemptPlan plan, StepDelays& delays);
 
   Phase phase() const { return phase_; }
   const AttemptPlan& plan() const { return plan_; }
@@ -65,6 +66,7 @@ class AttemptDriver {
   TimePoint progress_time_;
   Phase phase_ = Phase::kRunningPasses;
 
+  AttemptTracer tracer_;
   PassPhase passes_;
   std::optional<PreparePhase> preparation_;  // From StartPreparing on.
   StallDetector stall_detector_;

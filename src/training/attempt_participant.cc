@@ -69,6 +69,10 @@ void AttemptParticipant::EnterPhase(Phase phase) {
   attempt_->phase_start_time = environment_.GetTime();
 }
 
+void AttemptParticipant::RecordMessage(wire::Wait::Kind kind, NodeId sender) {
+  if (attempt_->waits) attempt_->waits->ObserveMessage(kind, sender, environment_.GetTime());
+}
+
 std::shared_ptr<dataflow::AttemptGradients> AttemptParticipant::JoinAttempt(
     const wire::StageRequest& request) {
   Attempt* attempt = EnterAttempt(request.attempt());
@@ -136,6 +140,7 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
   attempt->prepare = prepare;
   attempt->members = std::move(members);
   attempt->prepare_time = environment_.GetTime();
+  attempt->waits.emplace(environment_.tuning(), attempt->prepare_time);
   if (prepare.has_rollback_id()) return AdoptRollback();
   if (position >= prepare.backward_counts_size()) return EnterPhase(Phase::kWaitingForBase);
   // The count exposes a server that restarted after it had answered a backward request.
@@ -165,6 +170,7 @@ void AttemptParticipant::HandleGradients(NodeId sender, wire::ShardGradients& gr
   Attempt* attempt = EnterAttempt(gradients.attempt());
   if (attempt == nullptr || attempt->gradient_senders.Contains(sender)) return;
   attempt->gradient_senders.Insert(sender);
+  RecordMessage(wire::Wait::GRADIENTS, sender);
   attempt->incoming_gradients.push_back(std::move(*gradients.mutable_gradients()));
 }
 
@@ -172,6 +178,7 @@ void AttemptParticipant::HandleDelta(NodeId sender, wire::ShardDelta& delta) {
   Attempt* attempt = EnterAttempt(delta.attempt());
   if (attempt == nullptr || attempt->delta_senders.Contains(sender)) return;
   attempt->delta_senders.Insert(sender);
+  RecordMessage(wire::Wait::DELTA, sender);
   attempt->deltas.push_back(std::move(*delta.mutable_changes()));
   attempt->digest_change += delta.digest_change();
   state::AddRangeChanges(delta.range_changes(), attempt->range_changes);
@@ -181,6 +188,7 @@ void AttemptParticipant::HandlePrepared(NodeId sender, const wire::Prepared& pre
   Attempt* attempt = EnterAttempt(prepared.attempt());
   if (attempt == nullptr) return;
   attempt->reporters.Insert(sender);
+  RecordMessage(wire::Wait::PREPARED, sender);
   attempt->report.mutable_prepared()->MergeFrom(prepared);
   ForwardReports();
 }
@@ -192,6 +200,7 @@ void AttemptParticipant::LeaveWaitingPhases() {
   }
   if (attempt.phase == Phase::kCollectingGradients &&
       attempt.incoming_gradients.size() == attempt.contributors().size()) {
+    attempt.waits->FinishWait(wire::Wait::GRADIENTS, environment_.GetTime());
     const engine::Partition& partition = replica_.partition();
     if (attempt.prepare.has_rates()) {
       attempt.settings = runtime::ReplaceRates(partition.settings(), attempt.prepare.rates());
@@ -205,6 +214,7 @@ void AttemptParticipant::LeaveWaitingPhases() {
   if (attempt.phase == Phase::kCollectingDeltas &&
       attempt.deltas.size() == attempt.owners().size()) {
     NEUROCUT_CHECK(attempt.base == replica_.newest());
+    attempt.waits->FinishWait(wire::Wait::DELTA, environment_.GetTime());
     replica_.Prepare({attempt.prepare.result(), attempt.base->digest + attempt.digest_change,
                       std::move(attempt.range_changes)},
                      std::move(attempt.deltas));
@@ -288,6 +298,7 @@ void AttemptParticipant::PrepareDeltas() {
   entry.set_base_digest(attempt_->base->digest);
   entry.set_digest(attempt_->base->digest + attempt_->digest_change);
   entry.set_pass_duration_ns(attempt_->pass_duration.count());
+  *entry.mutable_trace() = attempt_->waits->MakeTrace(environment_.GetTime());
   const NodeId leader = attempt_->members.front();
   EnterPhase(leader == environment_.self() ? Phase::kCollectingReports : Phase::kDone);
   if (leader == environment_.self()) return HandlePrepared(leader, message.prepared());
@@ -308,6 +319,9 @@ void AttemptParticipant::ForwardReports() {
   const bool is_complete = std::ranges::all_of(
       attempt.members, [&](NodeId member) { return attempt.reporters.Contains(member); });
   if (!is_complete && !attempt.reports_early) return;
+  const TimePoint now = environment_.GetTime();
+  if (is_complete) attempt.waits->FinishWait(wire::Wait::PREPARED, now);
+  *attempt.report.mutable_prepared()->mutable_leader_trace() = attempt.waits->MakeTrace(now);
   environment_.Send(NodeId(attempt.prepare.coordinator()), std::exchange(attempt.report, {}));
   if (is_complete) EnterPhase(Phase::kDone);
 }
@@ -315,6 +329,7 @@ void AttemptParticipant::ForwardReports() {
 TimePoint AttemptParticipant::AwaitMembers() {
   if (!attempt_ || !stalls_.IsCurrentAttempt(newest_id_)) return kDistantFuture;
   Attempt& attempt = *attempt_;
+  if (attempt.waits) attempt.waits->ObserveTime(environment_.GetTime());
   // The others may take twice as long as this server has for the same work.
   const TimePoint due_time =
       attempt.phase_start_time + (attempt.phase_start_time - attempt.prepare_time);

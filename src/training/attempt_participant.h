@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "dataflow/stage_runner.h"
+#include "dataflow/wait_recorder.h"
 #include "engine/shard_updater.h"
 #include "state/replica.h"
 #include "training/stall_reporter.h"
@@ -88,6 +89,7 @@ class AttemptParticipant {
     Duration pass_duration{};  // See wire::Prepared.
     TimePoint prepare_time;
     TimePoint phase_start_time;
+    std::optional<dataflow::WaitRecorder> waits;  // From Prepare on.
 
     std::vector<std::string> outgoing_gradients;
     std::vector<std::string> incoming_gradients;
@@ -112,6 +114,7 @@ class AttemptParticipant {
   bool HasPromotedResult() const;
   bool IsMember(std::span<const NodeId> servers) const;
   void EnterPhase(Phase phase);
+  void RecordMessage(wire::Wait::Kind kind, NodeId sender);
   void AdoptRollback();
   void LeaveWaitingPhases();
   void SendGradients();

@@ -40,7 +40,7 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
   for (const NodeId router : plan.routers) {
     plan.router_positions.push_back(parts_.roles.GetPosition(router));
   }
-  attempt_.emplace(parts_.environment, parts_.settings, std::move(plan));
+  attempt_.emplace(parts_.environment, parts_.settings, std::move(plan), delays_);
   parts_.failure_classifier.ObserveAttemptStart(parts_.replicas.view());
 }
 

@@ -29,11 +29,14 @@ class AttemptRunner {
   };
 
   explicit AttemptRunner(Parts parts)
-      : parts_(parts), weights_(parts.environment.topology(), parts.roles) {}
+      : parts_(parts),
+        weights_(parts.environment.topology(), parts.roles),
+        delays_(parts.environment.topology().node_count()) {}
 
   bool has_attempt() const { return attempt_.has_value(); }
   // Requires has_attempt().
   const AttemptDriver& attempt() const { return attempt_.value(); }
+  const StepDelays& delays() const { return delays_; }
   // See AttemptPlan.
   uint32_t timeout_scale() const { return timeout_scale_; }
   // Whether a server of the view must free old values before another step starts.
@@ -66,6 +69,7 @@ class AttemptRunner {
  private:
   const Parts parts_;
   dataflow::ReplicaWeights weights_;
+  StepDelays delays_;
   std::optional<AttemptDriver> attempt_;  // Its base is the state of the view.
   std::set<NodeId> full_history_servers_;
   std::map<NodeId, TimePoint> broken_link_times_;  // See AttemptPlan.

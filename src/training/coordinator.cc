@@ -86,6 +86,7 @@ void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
 
 wire::ClusterReport Coordinator::MakeReport() const {
   wire::ClusterReport report = reporter_.MakeReport(committer_.FindHead());
+  attempts_.delays().FillReport(environment_.GetTime(), report);
   report.set_epoch(epoch_.value());
   report.set_has_user_batches(log_.applied_batch_table().has_user_batches());
   report.set_producer_count(log_.applied_batch_table().producer_count());

@@ -40,6 +40,12 @@ std::vector<NodeId> PassPhase::ListBusyRouters() const {
   return routers;
 }
 
+std::optional<TimePoint> PassPhase::FindDispatchTime(uint32_t pass_number) const {
+  const auto entry = running_.find(pass_number);
+  if (entry == running_.end()) return std::nullopt;
+  return entry->second.dispatch_time;
+}
+
 wire::Envelope PassPhase::MakeRequest() const {
   wire::Envelope message;
   wire::TrainingRequest& request = *message.mutable_training_request();
@@ -81,7 +87,7 @@ void PassPhase::DispatchPasses() {
       entry.set_row_begin(slice.row_begin);
       entry.set_row_count(slice.row_count);
     }
-    running_[pass.number()] = {router_index, std::move(waiting_.front())};
+    running_[pass.number()] = {router_index, std::move(waiting_.front()), environment_.GetTime()};
   }
   for (const auto& [router_index, request] : requests) {
     environment_.Send(plan_.routers[router_index], request);
@@ -93,7 +99,7 @@ std::optional<AttemptFailure> PassPhase::HandleReport(NodeId router,
   using enum AttemptFailure::Cause;
   const auto entry = running_.extract(report.pass_number());
   if (entry.empty()) return std::nullopt;
-  const auto& [router_index, slices] = entry.mapped();
+  const auto& [router_index, slices, dispatch_time] = entry.mapped();
   NEUROCUT_CHECK(running_counts_[router_index]-- != 0);
   switch (report.outcome()) {
     case wire::PassReport::COMPLETED:

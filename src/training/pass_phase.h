@@ -27,6 +27,8 @@ class PassPhase {
   // For each server, the backward requests that it has answered.
   const std::vector<uint32_t>& backward_counts() const { return backward_counts_; }
   std::vector<NodeId> ListBusyRouters() const;
+  // Absent unless the pass is running.
+  std::optional<TimePoint> FindDispatchTime(uint32_t pass_number) const;
 
   void DispatchPasses();
   std::optional<AttemptFailure> HandleReport(NodeId router, const wire::PassReport& report);
@@ -35,6 +37,7 @@ class PassPhase {
   struct RunningPass {
     size_t router_index = 0;
     PassPlan slices;
+    TimePoint dispatch_time;
   };
   struct BatchProgress {
     uint64_t visit_count = 0;

@@ -65,11 +65,13 @@ void PreparePhase::HandleReport(const wire::Prepared& report) {
   }
 }
 
-void PreparePhase::DropFollower(NodeId server) {
+bool PreparePhase::DropFollower(NodeId server) {
   NEUROCUT_CHECK(!IsContributor(server));
   Group& group = groups_[topology_.GetPartition(server).value()];
-  unprepared_count_ -= std::erase(group.unprepared_members, server);
+  const size_t erased_count = std::erase(group.unprepared_members, server);
+  unprepared_count_ -= erased_count;
   group.entries.erase(server);
+  return erased_count != 0;
 }
 
 std::map<NodeId, Duration> PreparePhase::CollectPassDurations() const {

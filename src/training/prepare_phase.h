@@ -28,7 +28,8 @@ class PreparePhase {
   std::vector<NodeId> ListBusyLeaders() const;
 
   void HandleReport(const wire::Prepared& report);
-  void DropFollower(NodeId server);
+  // Returns whether the phase was still waiting for `server`.
+  bool DropFollower(NodeId server);
   // Requires is_complete(). Fails if two members of a group disagree.
   Status SumDigests(AttemptResult& result) const;
   // Of the servers that have reported one; see wire::Prepared.

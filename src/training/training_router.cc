@@ -91,6 +91,7 @@ void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& re
     Job& job = jobs_[next_request_id_++];
     job.slices.resize(plan.slices_size());
     job.plan = std::move(plan);
+    job.waits.emplace(tuning, now);
     job.deadline = now + kProgressTimeoutsPerPass * tuning.steps.progress_timeout;
     job.row_read.emplace(router_.selector(), router_.hedge_budget(), log_route_, tuning.ping_delay);
   }
@@ -113,6 +114,7 @@ void TrainingRouter::HandleRows(NodeId controller, wire::RowReadReply& reply) {
   }
   job.row_read->HandleReply(controller);
   job.row_read.reset();
+  job.waits->FinishInitialWait(wire::Wait::ROWS, controller, environment_.GetTime());
   if (const Status status = StartPass(job); !status.ok()) {
     SendReport(job, MakeFailureReport({.error = std::string(GetMessage(status))}));
     jobs_.erase(found);
@@ -152,7 +154,7 @@ Status TrainingRouter::StartPass(Job& job) {
   job.pass.emplace(router_,
                    dataflow::PassOptions{wire::TRAINING, base_.state(), job.deadline, attempt_,
                                          job.plan.number(), last_commit_time_, server_weights_,
-                                         job.plan.position(), is_replay_},
+                                         job.plan.position(), is_replay_, &*job.waits},
                    std::move(input));
   return OkStatus();
 }
@@ -178,9 +180,10 @@ std::optional<wire::PassReport> TrainingRouter::MakeReport(const Job& job) {
   return report;
 }
 
-void TrainingRouter::SendReport(const Job& job, wire::PassReport report) {
+void TrainingRouter::SendReport(Job& job, wire::PassReport report) {
   *report.mutable_attempt() = attempt_;
   report.set_pass_number(job.plan.number());
+  *report.mutable_trace() = job.waits->MakeTrace(environment_.GetTime());
   wire::Envelope message;
   *message.mutable_pass_report() = std::move(report);
   environment_.Send(coordinator_, message);
@@ -197,6 +200,7 @@ TimePoint TrainingRouter::Advance() {
       continue;
     }
     ++entry;
+    job.waits->ObserveTime(environment_.GetTime());
     if (job.pass) {
       if (!stalls_.IsCurrentAttempt(attempt_)) continue;
       job.pass->VisitAwaitedServers([&](NodeId server, TimePoint due_time) {

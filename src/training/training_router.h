@@ -35,6 +35,7 @@ class TrainingRouter {
     wire::TrainingRequest::Pass plan;
     TimePoint deadline;
     std::vector<wire::RowReadReply::Rows> slices;
+    std::optional<dataflow::WaitRecorder> waits;  // Always set.
     std::optional<dataflow::HedgedCall> row_read;
     std::optional<dataflow::RoutedPass> pass;
   };
@@ -42,7 +43,7 @@ class TrainingRouter {
   Status StartPass(Job& job);
   // Returns a report once the job has ended.
   static std::optional<wire::PassReport> MakeReport(const Job& job);
-  void SendReport(const Job& job, wire::PassReport report);
+  void SendReport(Job& job, wire::PassReport report);
 
   runtime::Environment& environment_;
   const dataflow::RoleAssignment& roles_;

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "training/delay_history.h"
+#include "wire/status.pb.h"
+
+namespace neurocut::training {
+
+// What the attempts of one coordinator have waited for. Its size depends only on the node count.
+class StepDelays {
+ public:
+  explicit StepDelays(size_t node_count);
+
+  // The key by which to rank servers for a duty; see DelayHistory.
+  std::optional<Delay> GetTailDelay(NodeId node, TimePoint now) const {
+    return nodes_[node.value()].history.GetTailDelay(now);
+  }
+
+  void AddSample(NodeId node, Delay delay, TimePoint now) {
+    nodes_[node.value()].history.AddSample(delay, now);
+  }
+  // `trace` must have every phase, and only waits with a valid node and kind.
+  void AddAttempt(wire::AttemptTrace trace, bool is_prepared, TimePoint now);
+  // `report` must already have its nodes.
+  void FillReport(TimePoint now, wire::ClusterReport& report) const;
+
+ private:
+  struct Node {
+    DelayHistory history;
+    Duration critical_delay{};
+  };
+  struct TimedTrace {
+    TimePoint end_time;
+    Duration duration{};
+    wire::AttemptTrace trace;
+  };
+
+  std::vector<Node> nodes_;
+  wire::StepDelayReport totals_;
+  // The recent attempts that no later one has exceeded, so the slowest is the first.
+  std::vector<TimedTrace> slowest_attempts_;
+};
+
+}  // namespace neurocut::training
