@@ -13,7 +13,7 @@ A checkpoint now becomes the fallback only once every server that has trained ha
 nothing about the other trainers. Bad memory could now cause one outage after another, so a process with a second error stays out of the view if its group has another.
 
 [Line checksums](bug-bit-flip-wrong-scores.md) now keep a flipped bit in a replica from giving wrong gradients (`BitFlipTest`).
-Not covered after an error that they miss: an export that ends before the scan finds the error; a corrupt process that ends before its scan finds the error; one that is out of contact for more than 10 checkpoint intervals;
+Not covered after an error that they miss: a corrupt process that ends before its scan finds the error; one that is out of contact for more than 10 checkpoint intervals;
 the loss of both that process and the
 coordinator during the replay; and a fallback without any copy, in whose place the newest checkpoint is used.
 

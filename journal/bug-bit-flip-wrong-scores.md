@@ -41,4 +41,4 @@ The full stand-in and a cluster's capacity were not measured.
 An owner now verifies the lines of every gradient and of its target. So do a rollback, and a contributor that splits its gradients by target. The three cases of `UpdateMemoryErrorsTest` fail without that.
 Exports still read unverified cells, because their readers recompute the digest. For checkpoints that was [too late](bug-corrupt-snapshot-copy-becomes-fallback.md).
 
-**Still open.** About one in 65,536 errors of several bits keeps the checksum, and only the scrub finds it. The buffers of passes and steps, and the memory of gateways and controllers, are unchecked.
+**Later.** About one in 65,536 errors of several bits kept the checksum, until it [got all 32 bits](full-line-checksums.md). The buffers of passes and steps, and the memory of gateways and controllers, are unchecked.

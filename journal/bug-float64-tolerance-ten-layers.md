@@ -17,6 +17,6 @@ plus its own rounding. docs/benchmark.md now states that, and calls its table a 
 
 The three scripts compare with the withdrawn figure, so they still fail.
 
-**Test.** `test_float64_error.py` serves that chain, and expects the former tolerance to fail.
+**Test.** `test_float64_error.py` serves that chain, and asserts both the float32 score and its distance from float64. The distance is now a limit of the fault model.
 
 **Cost.** None.

@@ -18,7 +18,7 @@ training reports the committed version and delays nothing. One that is out of co
 **Cost.** A resynchronization or a recovery starts one unpaced scan later: by the documented pace, about 0.4 s for 350 MB and 35 s for 25 GB, which was not measured.
 Controllers keep 100 s more of log after a server dies, at the default interval.
 
-**Open.** Two `KnownIssueTest` cases in the same file show that the wrong gradients stay if the process ends before its scan, or is absent for longer than the fallback waits.
+**A limit of the fault model.** The two cases of `ScrubLimitTest` show, for an error with a matching checksum, that the wrong gradients stay if the process ends before its scan, or is absent for longer than the fallback waits.
 The first leaves no evidence: only a replay after every crash of a trainer would cover it, and that would refuse scores on each ordinary crash.
 
 **Attempt.** One build replayed from the fallback whenever a server reported a new process, and awaited an absent server without a limit. It removed the wrong gradients in both tests.

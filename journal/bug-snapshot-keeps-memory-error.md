@@ -19,5 +19,5 @@ Found by a model testing the core.
 **Failed attempts.** At first `SnapshotCopier` copied the corrupt remote file over the rewritten local one. It now gives way to a writer.
 Withdrawing the remote copies after each detected error was rejected: most errors reach no file, and it would make intact snapshots unavailable.
 
-**Still open.** If the writer has intact peers and ends before its scan, no replay runs, and its copy stays corrupt until a rollback reads it. The snapshot is lost only with the peers' copies:
+**Left open, and [fixed later](scrub-before-use.md).** If the writer has intact peers and ends before its scan, no replay runs, and its copy stays corrupt until a rollback reads it. The snapshot is lost only with the peers' copies:
 `OneSnapshotCopyStaysCorruptIfItsWriterEndsBeforeItsScan`. Neither part of the fix reaches that case. Only recomputing each copy's digest would, which costs about a load of the partition for each snapshot, and was not built.

@@ -33,6 +33,7 @@ CheckpointStore::CheckpointStore(runtime::Environment& environment, runtime::Dir
           files_[GetKey(header)] = {
               .header = header, .is_header_partial = true, .failed_offset = 0};
         }
+        markers_.Load(listing->scrubbed_stream_ids);
         is_scanned_ = true;
       });
 }
@@ -59,6 +60,15 @@ std::vector<const CheckpointStore::File*> CheckpointStore::FindChain(
 
 bool CheckpointStore::Holds(PartitionId partition, const wire::StateId& state) const {
   return !FindChain(partition, state).empty();
+}
+
+bool CheckpointStore::HoldsScrubbed(PartitionId partition, const wire::StateId& state) const {
+  const std::vector<const File*> chain = FindChain(partition, state);
+  return !chain.empty() && markers_.IsScrubbed(chain.back()->header);
+}
+
+void CheckpointStore::MarkScrubbed(uint64_t stream_id) {
+  if (markers_.AddMarker(stream_id)) report_change_();
 }
 
 bool CheckpointStore::HasPendingWrite(PartitionId partition, Version version) const {
@@ -97,6 +107,7 @@ void CheckpointStore::ListCheckpoints(
     checkpoint.set_partition(file.header.partition());
     *checkpoint.mutable_state() = file.header.state();
     checkpoint.set_stream_id(file.header.stream_id());
+    checkpoint.set_is_unscrubbed(!markers_.IsScrubbed(file.header));
     for (const File* link : chain) {
       checkpoint.set_byte_count(checkpoint.byte_count() + link->byte_count);
     }
@@ -192,6 +203,7 @@ void CheckpointStore::HandleStateTransferRequest(NodeId reader,
           const bool ends_file = chunk->next_offset == 0;
           *reply.mutable_state() = newest.state();
           reply.set_digest(newest.digest());
+          reply.set_is_unscrubbed(!markers_.IsScrubbed(newest));
           reply.set_chunk(std::move(chunk->bytes));
           reply.set_next_cursor((file_index + (ends_file ? 1 : 0)) << kOffsetBits |
                                 chunk->next_offset);
@@ -362,6 +374,9 @@ void CheckpointStore::RemoveUnneededFiles() {
     const Key key = (file++)->first;
     if (!needed.contains(key)) RemoveFile(key);
   }
+  std::set<uint64_t> stream_ids;
+  for (const auto& [key, file] : files_) stream_ids.insert(file.header.stream_id());
+  markers_.RetainMarkers(stream_ids);
 }
 
 void CheckpointStore::DiscardStream(uint64_t stream_id) {

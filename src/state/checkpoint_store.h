@@ -10,6 +10,7 @@
 #include "runtime/directory.h"
 #include "runtime/environment.h"
 #include "runtime/identifiers.h"
+#include "state/scrub_markers.h"
 #include "storage/checkpoint_files.h"
 
 namespace neurocut::state {
@@ -27,6 +28,8 @@ class CheckpointStore {
   bool has_disk_error() const { return has_disk_error_; }
   // Whether the checkpoint and all its ancestors are on the disk.
   bool Holds(PartitionId partition, const wire::StateId& state) const;
+  // Whether it is held, and a scrub has covered the memory that wrote it.
+  bool HoldsScrubbed(PartitionId partition, const wire::StateId& state) const;
   // Whether a disk job is writing a file of that version, and so may have replaced the listed one.
   bool HasPendingWrite(PartitionId partition, Version version) const;
   // The stream that wrote the checkpoint's newest file. Absent unless the checkpoint is held.
@@ -37,6 +40,8 @@ class CheckpointStore {
 
   void HandleWrite(NodeId writer, wire::CheckpointWrite& write);
   void HandleStateTransferRequest(NodeId reader, const wire::StateTransferRequest& request);
+  // Records that the memory which wrote the stream has since passed a scrub.
+  void MarkScrubbed(uint64_t stream_id);
   // Removes abandoned writes, and the files that only checkpoints before `version` need, unless
   // those are among `retained_versions`.
   void RemoveBefore(Version version, std::vector<Version> retained_versions = {});
@@ -93,6 +98,7 @@ class CheckpointStore {
   runtime::Environment& environment_;
   runtime::Directory& directory_;
   std::function<void()> report_change_;
+  ScrubMarkers markers_{environment_, directory_};
   bool is_scanned_ = false;
   bool has_disk_error_ = false;
   // The arguments of RemoveBefore.

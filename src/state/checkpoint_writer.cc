@@ -36,16 +36,17 @@ const wire::StateId* CheckpointWriter::ChooseTarget(const wire::DesiredState& de
              : nullptr;
 }
 
-void CheckpointWriter::AddOwnVersion(Version version) {
+void CheckpointWriter::AddOwnFile(Version version, uint64_t stream_id) {
   own_checkpoint_version_ = version;
-  own_versions_.insert(version);
+  const OwnFile file{stream_id, environment_.GetTime()};
+  OwnFile& entry = own_files_.try_emplace(version, file).first->second;
+  if (entry.stream_id != stream_id) entry = file;
 }
 
 void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_state) {
   const CheckpointRetention retention(desired_state.retention());
-  for (std::set<Version>* versions : {&sent_versions_, &own_versions_}) {
-    std::erase_if(*versions, [&](Version version) { return !retention.Contains(version); });
-  }
+  std::erase_if(sent_versions_, [&](Version version) { return !retention.Contains(version); });
+  std::erase_if(own_files_, [&](const auto& entry) { return !retention.Contains(entry.first); });
   const wire::StateId* chosen_target = ChooseTarget(desired_state);
   if (chosen_target == nullptr || runtime::IsInitialState(*chosen_target)) return;
   const wire::StateId& target = *chosen_target;
@@ -69,7 +70,8 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
   // Only a write can show that a disk works again, and an idle cluster names no new state.
   if (HasOwnCheckpoint(request) && !desired_state.storage().remote_replica_lacks_checkpoint() &&
       !store_.has_disk_error()) {
-    return AddOwnVersion(request.state->version());
+    return AddOwnFile(request.state->version(),
+                      *store_.FindStreamId(environment_.topology().GetPartition(self), target));
   }
   request_ = std::move(request);
 }
@@ -97,7 +99,7 @@ void CheckpointWriter::Reset() {
   stream_.reset();
   chain_.reset();
   sent_versions_.clear();
-  own_versions_.clear();
+  own_files_.clear();
   own_checkpoint_version_ = Version();
 }
 
@@ -155,6 +157,7 @@ void CheckpointWriter::SendChunk() {
     header.set_partition(environment_.topology().GetPartition(environment_.self()).value());
     *header.mutable_state() = state.id;
     header.set_digest(state.digest);
+    header.set_needs_scrub(true);
     if (stream_->parent) *header.mutable_parent() = *stream_->parent;
   }
   engine::StateChunk chunk = replica_.partition().ReadStateChunk(
@@ -197,7 +200,7 @@ void CheckpointWriter::EndStream() {
     sent_versions_.insert(stream_->request.state->version());
   }
   if (!stream_->request.checkpoint_replicas.empty()) {
-    AddOwnVersion(stream_->request.state->version());
+    AddOwnFile(stream_->request.state->version(), stream_->id);
   }
   if (stream_->parent) {
     ++chain_->increment_count;

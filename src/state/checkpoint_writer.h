@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -16,6 +17,11 @@ namespace neurocut::state {
 // other memory has written, since no scrub of the present memory can show that file to be intact.
 class CheckpointWriter {
  public:
+  struct OwnFile {
+    uint64_t stream_id = 0;
+    TimePoint time;  // The replica had been read into the file, or loaded from it, by then.
+  };
+
   // The arguments must outlive this object.
   CheckpointWriter(runtime::Environment& environment, Replica& replica,
                    const CheckpointStore& store)
@@ -27,7 +33,9 @@ class CheckpointWriter {
   // The retained checkpoints that the present replica has stored on a remote replica.
   const std::set<Version>& sent_versions() const { return sent_versions_; }
   // Those that it has written or was loaded from.
-  const std::set<Version>& own_versions() const { return own_versions_; }
+  auto own_versions() const { return std::views::keys(own_files_); }
+  // Their files. The disk may hold another one instead.
+  const std::map<Version, OwnFile>& own_files() const { return own_files_; }
   // The newest version that own_versions() has had, or 0.
   Version own_checkpoint_version() const { return own_checkpoint_version_; }
 
@@ -72,7 +80,7 @@ class CheckpointWriter {
   // The oldest of the recent snapshots that a replay has passed and that is still to be written, or
   // else the checkpoint target. Returns nullptr if there is neither.
   const wire::StateId* ChooseTarget(const wire::DesiredState& desired_state) const;
-  void AddOwnVersion(Version version);
+  void AddOwnFile(Version version, uint64_t stream_id);
   // Whether the last stream has reached all of `checkpoint_replicas`, and the local store still
   // holds its file.
   bool IsChainStoredOn(const std::vector<NodeId>& checkpoint_replicas) const;
@@ -91,7 +99,7 @@ class CheckpointWriter {
   std::optional<Stream> stream_;
   std::optional<Chain> chain_;
   std::set<Version> sent_versions_;
-  std::set<Version> own_versions_;
+  std::map<Version, OwnFile> own_files_;
   Version own_checkpoint_version_;
 };
 

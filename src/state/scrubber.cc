@@ -51,6 +51,32 @@ void Scrubber::HandleDesiredState(const wire::DesiredState& desired_state) {
   awaited_version_ = Version(desired_state.scrub().awaited_scrub_version());
   may_train_ = desired_state.sync().is_in_view();
   if (may_train_) idle_check_count_ = 0;
+  for (const uint64_t stream_id : desired_state.scrub().scrubbed_stream_ids()) {
+    checkpoints_.MarkScrubbed(stream_id);
+  }
+  snapshot_versions_.clear();
+  for (const uint64_t version : desired_state.retention().snapshot_versions()) {
+    snapshot_versions_.emplace_back(version);
+  }
+  // The next scan starts at once, since a restart would leave that copy unscrubbed.
+  if (progress_ && !MarkScrubbedSnapshots()) {
+    progress_->next_slice_time =
+        std::min(progress_->next_slice_time, environment_.GetTime() + kSliceInterval);
+  }
+}
+
+bool Scrubber::MarkScrubbedSnapshots() {
+  bool has_marked_all = true;
+  for (const Version version : snapshot_versions_) {
+    const auto file = writer_.own_files().find(version);
+    if (file == writer_.own_files().end()) continue;
+    if (file->second.time < std::ranges::min(progress_->check_times)) {
+      checkpoints_.MarkScrubbed(file->second.stream_id);
+    } else {
+      has_marked_all = false;
+    }
+  }
+  return has_marked_all;
 }
 
 bool Scrubber::CheckBeforeOverwrite() {
@@ -84,7 +110,8 @@ void Scrubber::InitializeProgress() {
   if (progress_) return;
   const size_t part_count = replica_.partition().store().range_count() + 1;
   progress_ = {checkpoints_.GetNewestVersion(partition_), std::vector<Version>(part_count),
-               std::vector<Version>(part_count, replica_.newest()->version())};
+               std::vector<Version>(part_count, replica_.newest()->version()),
+               std::vector<TimePoint>(part_count, kDistantPast)};
 }
 
 TimePoint Scrubber::Advance() {
@@ -139,6 +166,7 @@ Status Scrubber::ComputePacedSlice() {
   if (!progress.index_check && !progress.range_check) {
     progress.pending_checkpoint_version = writer_.own_checkpoint_version();
     progress.pending_state_version = replica_.newest()->version();
+    progress.pending_check_time = now;
     if (!may_train_) ++idle_check_count_;
     if (progress.part_index == 0) {
       progress.scan_start_time = now;
@@ -156,10 +184,12 @@ Status Scrubber::ComputePacedSlice() {
   if (progress.index_check || progress.range_check) return OkStatus();
   progress.checkpoint_versions[progress.part_index] = progress.pending_checkpoint_version;
   progress.state_versions[progress.part_index] = progress.pending_state_version;
+  progress.check_times[progress.part_index] = progress.pending_check_time;
   // A replica outside the view may never reach a version after that of its last pass.
   if (idle_check_count_ >= progress.state_versions.size()) training_version_.reset();
   if (++progress.part_index == progress.checkpoint_versions.size()) {
     progress.part_index = 0;
+    if (!MarkScrubbedSnapshots()) return OkStatus();
     progress.next_slice_time =
         std::max(progress.next_slice_time, progress.scan_start_time + kMinScanInterval);
   }

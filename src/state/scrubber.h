@@ -54,9 +54,11 @@ class Scrubber {
     // By part, the writer's own_checkpoint_version() when its last successful check began.
     std::vector<Version> checkpoint_versions;
     std::vector<Version> state_versions;  // The same for the replica's newest state.
+    std::vector<TimePoint> check_times;   // When that check began.
     size_t part_index = 0;
     Version pending_checkpoint_version;  // The same for the check in progress.
     Version pending_state_version;
+    TimePoint pending_check_time;
     std::optional<engine::IndexChecker> index_check;
     std::optional<RangeCheck> range_check;
     TimePoint scan_start_time;
@@ -64,6 +66,9 @@ class Scrubber {
   };
 
   void InitializeProgress();
+  // Marks the files of snapshot_versions_ that the replica has been scrubbed since, and returns
+  // false if it has written any other.
+  bool MarkScrubbedSnapshots();
   // The replica's newest state when the oldest of the parts' last successful checks began.
   Version GetScannedVersion() const;
   bool HasUncheckedTraining() const;
@@ -88,6 +93,7 @@ class Scrubber {
   size_t idle_check_count_ = 0;  // The checks of parts that have begun since may_train_ was true.
   Version committed_version_;    // Of the last desired state.
   Version awaited_version_;      // Its awaited_scrub_version.
+  std::vector<Version> snapshot_versions_;  // Its snapshot_versions.
   uint64_t corruption_count_ = 0;
   uint64_t unverified_steps_id_ = 0;
 };

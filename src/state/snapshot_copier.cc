@@ -8,7 +8,9 @@ void SnapshotCopier::HandleDesiredState(const wire::DesiredState& desired_state)
   if (reader_ && (reader_->HasFailed() || environment_.GetTime() >= ack_deadline_)) reader_.reset();
   const wire::CheckpointLocation& snapshot = desired_state.storage().missing_snapshot();
   const PartitionId partition(snapshot.partition());
-  if (reader_ || snapshot.sources().empty() || store_.Holds(partition, snapshot.state())) return;
+  if (reader_ || snapshot.sources().empty() || store_.HoldsScrubbed(partition, snapshot.state())) {
+    return;
+  }
   reader_.emplace(environment_, partition, snapshot.state(),
                   std::span(snapshot.sources().data(), snapshot.sources_size()));
   stream_id_ = environment_.DrawRandomBits();
@@ -38,7 +40,7 @@ void SnapshotCopier::WriteNextChunk() {
   std::optional<wire::StateTransferReply> chunk = reader_->TakeChunk();
   if (!chunk) return;
   // A writer is replacing the snapshot, so the source may be the corrupt one.
-  if (store_.Holds(reader_->partition(), chunk->state()) ||
+  if ((chunk->is_unscrubbed() && store_.Holds(reader_->partition(), chunk->state())) ||
       store_.HasPendingWrite(reader_->partition(), Version(chunk->state().version()))) {
     return reader_.reset();
   }
@@ -46,6 +48,7 @@ void SnapshotCopier::WriteNextChunk() {
   write.set_stream_id(stream_id_);
   if (header_) {
     header_->set_digest(chunk->digest());
+    header_->set_needs_scrub(chunk->is_unscrubbed());
     *write.mutable_header() = *std::exchange(header_, std::nullopt);
   }
   write.set_chunk(std::move(*chunk->mutable_chunk()));

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::string_view kCheckpointPrefix = "checkpoint-";
 constexpr std::string_view kTemporaryPrefix = "incomplete-";
+constexpr std::string_view kScrubMarkerPrefix = "scrubbed-";
 
 std::optional<wire::CheckpointHeader> ParseCheckpointName(const std::string& name) {
   const std::vector<std::string> parts = absl::StrSplit(name, '-');
@@ -42,6 +43,10 @@ std::string GetCheckpointName(const wire::CheckpointHeader& header) {
                      header.state().version());
 }
 
+std::string GetScrubMarkerName(uint64_t stream_id) {
+  return fmt::format("{}{:016x}", kScrubMarkerPrefix, stream_id);
+}
+
 StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadCheckpointHeader(
     runtime::Directory& directory, const std::string& name) {
   RETURN_IF_ERROR(CheckFileHeader(directory, name, kCheckpointFormatVersion));
@@ -61,6 +66,11 @@ StatusOr<CheckpointListing> ScanCheckpoints(runtime::Directory& directory) {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListFiles());
   for (const std::string& name : names) {
     if (name.starts_with(kTemporaryPrefix)) RETURN_IF_ERROR(directory.RemoveFile(name));
+    if (uint64_t stream_id = 0;
+        name.starts_with(kScrubMarkerPrefix) &&
+        absl::SimpleHexAtoi(name.substr(kScrubMarkerPrefix.size()), &stream_id)) {
+      listing.scrubbed_stream_ids.push_back(stream_id);
+    }
     if (!name.starts_with(kCheckpointPrefix)) continue;
     auto header = ReadCheckpointHeader(directory, name);
     if (header.ok()) {

@@ -15,7 +15,8 @@
 
 namespace neurocut::storage {
 
-inline constexpr uint32_t kCheckpointFormatVersion = 2;  // Format 1 has no stream_id.
+// Format 1 has no stream_id, and format 2 no needs_scrub.
+inline constexpr uint32_t kCheckpointFormatVersion = 3;
 
 struct CheckpointListing {
   std::vector<wire::CheckpointHeader> headers;
@@ -23,6 +24,7 @@ struct CheckpointListing {
   // Of the files whose header cannot be read. They have only the partition and the version.
   std::vector<wire::CheckpointHeader> partial_headers;
   std::vector<std::string> damage_reports;
+  std::vector<uint64_t> scrubbed_stream_ids;  // Those that have a scrub marker.
 };
 
 struct CheckpointChunk {
@@ -31,6 +33,8 @@ struct CheckpointChunk {
 };
 
 std::string GetCheckpointName(const wire::CheckpointHeader& header);
+// Of an empty file: the memory that wrote this stream has since passed a scrub.
+std::string GetScrubMarkerName(uint64_t stream_id);
 
 // Reads the header of every checkpoint, and removes the files that were never completed.
 StatusOr<CheckpointListing> ScanCheckpoints(runtime::Directory& directory);

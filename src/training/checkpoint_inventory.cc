@@ -20,15 +20,20 @@ CheckpointInventory::CheckpointInventory(const runtime::Topology& topology,
       replicas_(replicas),
       required_domain_count_(CountRequiredDomains(topology)) {}
 
-bool CheckpointInventory::HoldsCheckpoint(NodeId server, PartitionId partition,
-                                          const wire::StateId& state) const {
+const wire::HeldCheckpoint* CheckpointInventory::FindCopy(NodeId server, PartitionId partition,
+                                                          const wire::StateId& state) const {
   const wire::ServerStatus* status = replicas_.FindStatus(server);
-  return status != nullptr &&
-         std::ranges::any_of(status->storage().checkpoints(),
-                             [&](const wire::HeldCheckpoint& checkpoint) {
-                               return PartitionId(checkpoint.partition()) == partition &&
-                                      checkpoint.state() == state;
-                             });
+  if (status == nullptr) return nullptr;
+  for (const wire::HeldCheckpoint& copy : status->storage().checkpoints()) {
+    if (PartitionId(copy.partition()) == partition && copy.state() == state) return &copy;
+  }
+  return nullptr;
+}
+
+bool CheckpointInventory::HoldsScrubbedCopy(NodeId server, PartitionId partition,
+                                            const wire::StateId& state) const {
+  const wire::HeldCheckpoint* copy = FindCopy(server, partition, state);
+  return copy != nullptr && !copy->is_unscrubbed();
 }
 
 std::vector<std::vector<std::vector<NodeId>>> CheckpointInventory::ListHolders(
@@ -79,6 +84,17 @@ std::vector<PartitionId> CheckpointInventory::ListUnderReplicated(
     if (!SpansRequiredDomains(holders.front()[index])) partitions.emplace_back(index);
   }
   return partitions;
+}
+
+bool CheckpointInventory::HasEnoughScrubbedCopies(const wire::StateId& state) const {
+  if (runtime::IsInitialState(state)) return true;
+  std::vector<std::vector<NodeId>> holders = std::move(ListHolders({state}).front());
+  for (PartitionId partition; partition.value() < holders.size(); partition = partition.GetNext()) {
+    std::erase_if(holders[partition.value()],
+                  [&](NodeId holder) { return !HoldsScrubbedCopy(holder, partition, state); });
+    if (!SpansRequiredDomains(holders[partition.value()])) return false;
+  }
+  return true;
 }
 
 }  // namespace neurocut::training

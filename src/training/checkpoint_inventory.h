@@ -15,7 +15,14 @@ class CheckpointInventory {
   // The arguments must outlive this object.
   CheckpointInventory(const runtime::Topology& topology, const ReplicaTracker& replicas);
 
-  bool HoldsCheckpoint(NodeId server, PartitionId partition, const wire::StateId& state) const;
+  // Valid until the server's next report. Null unless the server runs and holds that checkpoint.
+  const wire::HeldCheckpoint* FindCopy(NodeId server, PartitionId partition,
+                                       const wire::StateId& state) const;
+  bool HoldsCheckpoint(NodeId server, PartitionId partition, const wire::StateId& state) const {
+    return FindCopy(server, partition, state) != nullptr;
+  }
+  // Whether a scrub has covered the memory that wrote the server's copy.
+  bool HoldsScrubbedCopy(NodeId server, PartitionId partition, const wire::StateId& state) const;
   // For each of `states` and then for each partition, the running servers that hold its checkpoint.
   std::vector<std::vector<std::vector<NodeId>>> ListHolders(
       const std::vector<wire::StateId>& states) const;
@@ -26,6 +33,8 @@ class CheckpointInventory {
   std::optional<PartitionId> FindUnavailable(const wire::StateId& state) const;
   // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
   std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
+  // Whether each partition has scrubbed copies of `state` in the required domains.
+  bool HasEnoughScrubbedCopies(const wire::StateId& state) const;
 
  private:
   const runtime::Topology& topology_;

@@ -19,12 +19,21 @@ std::vector<wire::StateId> ListRetainedStates(const wire::AdminState& state,
   return states;
 }
 
+wire::CheckpointLocation MakeLocation(PartitionId partition, const wire::StateId& state,
+                                      const std::vector<NodeId>& sources) {
+  wire::CheckpointLocation location;
+  location.set_partition(partition.value());
+  *location.mutable_state() = state;
+  for (const NodeId source : sources) location.add_sources(source.value());
+  return location;
+}
+
 }  // namespace
 
 void CopyPlanner::CheckNextState(const wire::AdminState& state, const wire::Record& head) {
   const std::vector<wire::StateId> states = ListRetainedStates(state, head);
   const wire::StateId& next = states[check_count_++ % states.size()];
-  for (CopiesByServer* copies_by_server : {&missing_copies_, &surplus_copies_}) {
+  for (CopiesByServer* copies_by_server : {&missing_copies_, &surplus_copies_, &scrubbed_copies_}) {
     for (auto& copies : std::views::values(*copies_by_server)) {
       std::erase_if(copies, [&](const wire::CheckpointLocation& copy) {
         return copy.state() == next || std::ranges::count(states, copy.state()) == 0;
@@ -36,6 +45,7 @@ void CopyPlanner::CheckNextState(const wire::AdminState& state, const wire::Reco
   const auto holders = reports_.ListCheckpointReplicas(next);
   for (PartitionId partition; partition.value() < holders.size(); partition = partition.GetNext()) {
     PlanCopies(partition, next, holders[partition.value()], is_snapshot);
+    if (is_snapshot) PlanUnscrubbedCopies(partition, next, holders[partition.value()]);
   }
 }
 
@@ -43,13 +53,6 @@ void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
                              const std::vector<NodeId>& holders, bool is_snapshot) {
   // The fallback is soon replaced, so it gets only the copies that a complete checkpoint needs.
   if (!is_snapshot && inventory_.SpansRequiredDomains(holders)) return;
-  const auto make_location = [&](const std::vector<NodeId>& sources) {
-    wire::CheckpointLocation location;
-    location.set_partition(partition.value());
-    *location.mutable_state() = state;
-    for (const NodeId source : sources) location.add_sources(source.value());
-    return location;
-  };
   const std::vector<NodeId> servers = checkpoints_.ListCheckpointReplicas(partition);
   // A copy stays in its group when other members come to write the checkpoints.
   std::vector<NodeId> regular_holders;
@@ -62,30 +65,86 @@ void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
   if (regular_holders.size() >= servers.size() &&
       inventory_.SpansRequiredDomains(regular_holders)) {
     for (const NodeId server : stand_ins) {
-      surplus_copies_[server].push_back(make_location(regular_holders));
+      surplus_copies_[server].push_back(MakeLocation(partition, state, regular_holders));
     }
     return;
   }
   for (const NodeId server : servers) {
     if (inventory_.HoldsCheckpoint(server, partition, state)) continue;
-    const std::vector<NodeId> sources = reports_.links().SelectConnected(server, holders);
-    if (!sources.empty()) missing_copies_[server].push_back(make_location(sources));
+    const std::vector<NodeId> sources = ChooseSources(server, partition, state, holders);
+    if (!sources.empty()) {
+      missing_copies_[server].push_back(MakeLocation(partition, state, sources));
+    }
+  }
+}
+
+std::vector<NodeId> CopyPlanner::ChooseSources(NodeId server, PartitionId partition,
+                                               const wire::StateId& state,
+                                               const std::vector<NodeId>& holders) const {
+  std::vector<NodeId> sources = reports_.links().SelectConnected(server, holders);
+  const auto is_unscrubbed = [&](NodeId source) {
+    return !inventory_.HoldsScrubbedCopy(source, partition, state);
+  };
+  if (!std::ranges::all_of(sources, is_unscrubbed)) std::erase_if(sources, is_unscrubbed);
+  return sources;
+}
+
+void CopyPlanner::PlanUnscrubbedCopies(PartitionId partition, const wire::StateId& state,
+                                       const std::vector<NodeId>& holders) {
+  for (const NodeId holder : holders) {
+    const wire::HeldCheckpoint* copy = inventory_.FindCopy(holder, partition, state);
+    if (copy == nullptr || !copy->is_unscrubbed()) continue;
+    bool needs_replacement = replicas_.view().Contains(holder) &&
+                             !replicas_.FindStatus(holder)->storage().has_disk_error();
+    for (const NodeId other : holders) {
+      const wire::HeldCheckpoint* other_copy = inventory_.FindCopy(other, partition, state);
+      if (other_copy == nullptr || other_copy->stream_id() != copy->stream_id()) continue;
+      if (!other_copy->is_unscrubbed()) {
+        scrubbed_copies_[holder].push_back(MakeLocation(partition, state, {other}));
+      }
+      const bool is_writer_running =
+          topology_.GetPartition(other) == partition &&
+          std::ranges::count(replicas_.FindStatus(other)->storage().own_checkpoint_versions(),
+                             state.version()) != 0;
+      needs_replacement &= other_copy->is_unscrubbed() && !is_writer_running;
+    }
+    const std::vector<NodeId> sources = ChooseSources(holder, partition, state, holders);
+    if (needs_replacement && !sources.empty() &&
+        inventory_.HoldsScrubbedCopy(sources.front(), partition, state)) {
+      missing_copies_[holder].push_back(MakeLocation(partition, state, sources));
+    }
   }
 }
 
 void CopyPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
-  const auto holds = [this](NodeId holder, const wire::CheckpointLocation& copy) {
-    return inventory_.HoldsCheckpoint(holder, PartitionId(copy.partition()), copy.state());
+  const auto find_copy = [this](NodeId holder, const wire::CheckpointLocation& copy) {
+    return inventory_.FindCopy(holder, PartitionId(copy.partition()), copy.state());
+  };
+  const auto is_scrubbed = [](const wire::HeldCheckpoint* held) {
+    return held != nullptr && !held->is_unscrubbed();
   };
   if (const auto found = missing_copies_.find(server); found != missing_copies_.end()) {
-    const auto copy = std::ranges::find_if_not(found->second, std::bind_front(holds, server));
+    const auto copy = std::ranges::find_if(found->second, [&](const auto& missing) {
+      const wire::HeldCheckpoint* held = find_copy(server, missing);
+      return held == nullptr ||
+             (held->is_unscrubbed() && is_scrubbed(find_copy(NodeId(missing.sources(0)), missing)));
+    });
     if (copy != found->second.end())
       *desired_state.mutable_storage()->mutable_missing_snapshot() = *copy;
+  }
+  if (const auto found = scrubbed_copies_.find(server); found != scrubbed_copies_.end()) {
+    for (const wire::CheckpointLocation& copy : found->second) {
+      const wire::HeldCheckpoint* held = find_copy(NodeId(copy.sources(0)), copy);
+      if (is_scrubbed(held))
+        desired_state.mutable_scrub()->add_scrubbed_stream_ids(held->stream_id());
+    }
   }
   const auto found = surplus_copies_.find(server);
   if (found == surplus_copies_.end()) return;
   for (const wire::CheckpointLocation& copy : found->second) {
-    const auto remains = [&](uint32_t source) { return holds(NodeId(source), copy); };
+    const auto remains = [&](uint32_t source) {
+      return find_copy(NodeId(source), copy) != nullptr;
+    };
     if (std::ranges::all_of(copy.sources(), remains))
       *desired_state.mutable_storage()->add_surplus_snapshots() = copy;
   }

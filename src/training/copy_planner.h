@@ -13,7 +13,8 @@
 namespace neurocut::training {
 
 // Maintains the copies of the checkpoints that cannot be written again: the snapshots and the
-// fallback. It has lost copies replaced, and those that stood in for a failed server deleted.
+// fallback. It has lost copies replaced, and those that stood in for a failed server deleted. A
+// copy of a snapshot whose writer has ended before its scrub is replaced by a scrubbed one.
 class CopyPlanner {
  public:
   // The arguments must outlive this object.
@@ -39,6 +40,12 @@ class CopyPlanner {
   // `holders` are the servers that can read that partition of `state`.
   void PlanCopies(PartitionId partition, const wire::StateId& state,
                   const std::vector<NodeId>& holders, bool is_snapshot);
+  void PlanUnscrubbedCopies(PartitionId partition, const wire::StateId& state,
+                            const std::vector<NodeId>& holders);
+  // The members of `holders` that `server` can copy from: the scrubbed ones, if there are any.
+  std::vector<NodeId> ChooseSources(NodeId server, PartitionId partition,
+                                    const wire::StateId& state,
+                                    const std::vector<NodeId>& holders) const;
   // Empty if `holders` suffice for the health of `server`.
   std::string DescribeMissingCopy(NodeId server, const wire::Record& snapshot,
                                   std::span<const NodeId> holders) const;
@@ -49,8 +56,9 @@ class CopyPlanner {
   const replication::ReportTable& reports_;
   const CheckpointPlanner& checkpoints_;
   uint64_t check_count_ = 0;
-  CopiesByServer missing_copies_;  // The sources are the servers to copy from.
-  CopiesByServer surplus_copies_;  // The sources are the servers whose copies remain.
+  CopiesByServer missing_copies_;   // The sources are the servers to copy from.
+  CopiesByServer surplus_copies_;   // The sources are the servers whose copies remain.
+  CopiesByServer scrubbed_copies_;  // The source knows that the same stream is scrubbed.
 };
 
 }  // namespace neurocut::training

@@ -60,7 +60,9 @@ wire::SnapshotReport SnapshotPlanner::MakeReport(const wire::StateId& snapshot) 
   wire::SnapshotReport report;
   report.set_byte_count(GetMaxServerBytes({snapshot.version()}));
   if (inventory_.ListUnderReplicated(snapshot).empty()) {
-    report.set_health(wire::SnapshotReport::REPLICATED);
+    report.set_health(inventory_.HasEnoughScrubbedCopies(snapshot)
+                          ? wire::SnapshotReport::REPLICATED
+                          : wire::SnapshotReport::UNSCRUBBED);
   } else if (std::ranges::none_of(reports_.ListCheckpointReplicas(snapshot), std::ranges::empty)) {
     report.set_health(wire::SnapshotReport::UNDER_REPLICATED);
   }

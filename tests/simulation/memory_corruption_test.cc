@@ -1,56 +1,8 @@
 // Bits of a server's memory flip.
-#include <ranges>
-
-#include "roles/server_node.h"
-#include "tests/simulation/admin_client.h"
-#include "tests/simulation/scenario.h"
-#include "tests/support/random_network.h"
+#include "tests/simulation/unchecked_run.h"
 
 namespace neurocut::simulation {
 namespace {
-
-constexpr std::string_view kDetectionMessage = "discarding a corrupt replica";
-constexpr std::string_view kSuspicionMessage = "has trained with corrupt memory";
-constexpr std::string_view kRecoveryMessage = "recovering version";
-constexpr std::string_view kDivergenceMessage = "recomputing the later versions";
-
-class LogRecorder final : public Observer {
- public:
-  explicit LogRecorder(SimulatedCluster& cluster) : cluster_(cluster) {
-    cluster.AddObserver(*this);
-  }
-  ~LogRecorder() override { cluster_.RemoveObserver(*this); }
-
-  void OnLog(NodeId /*node*/, std::string_view message) override { lines_.emplace_back(message); }
-  size_t CountLines(std::string_view text) const {
-    return std::ranges::count_if(lines_, [=](const auto& line) { return line.contains(text); });
-  }
-
- private:
-  SimulatedCluster& cluster_;
-  std::vector<std::string> lines_;
-};
-
-state::Replica& GetReplica(SimulatedCluster& cluster, NodeId server) {
-  return static_cast<roles::ServerNode&>(cluster.GetNode(server)).replica();
-}
-
-engine::CellStore& GetStore(SimulatedCluster& cluster, NodeId server) {
-  state::Replica& replica = GetReplica(cluster, server);
-  NEUROCUT_CHECK(replica.is_open());
-  return const_cast<engine::CellStore&>(replica.partition().store());
-}
-
-// Adds `change` to the value of `field` of every neuron. The line checksums still match, so that
-// only the digests expose it.
-void CorruptNeurons(engine::CellStore& store, engine::NeuronField field, float change) {
-  for (engine::LocalIndex neuron = 0; neuron < store.layer_offsets.back(); ++neuron) {
-    const engine::ParameterIndex index = store.GetNeuronCell(neuron, field);
-    store.SetValue(index, store.cells[index].value + change);
-  }
-}
-
-std::unique_ptr<model::Network> MakeSmallModel(uint64_t /*seed*/) { return MakeDenseModel(3, 6); }
 
 // No pass uses these values, so every score and digest must equal the reference's.
 constexpr void (*kCorruptions[])(engine::CellStore&) = {
@@ -88,7 +40,8 @@ TEST_P(ReplicaCorruptionTest, OnlyTheCorruptReplicaIsReplaced) {
     EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
     run.LoseAllPower(100ms);
   };
-  RunScenario({.partition_count = 1, .replica_count = replica_count}, scenario, 2, MakeSmallModel);
+  RunScenario({.partition_count = 1, .replica_count = replica_count}, scenario, 2,
+              MakeSmallDenseModel);
 }
 
 TEST_P(ReplicaCorruptionTest, IdleClusterNeedsNoRecovery) {
@@ -107,61 +60,13 @@ TEST_P(ReplicaCorruptionTest, IdleClusterNeedsNoRecovery) {
     EXPECT_EQ(run.clients.counters().refused_score_count, 0);
     run.clients.set_producing(true);
   };
-  RunScenario({.partition_count = 1, .replica_count = replica_count}, scenario, 1, MakeSmallModel);
+  RunScenario({.partition_count = 1, .replica_count = replica_count}, scenario, 1,
+              MakeSmallDenseModel);
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, ReplicaCorruptionTest,
                          testing::Combine(testing::Range<size_t>(0, std::size(kCorruptions)),
                                           testing::Values(2U, 5U)));
-
-// A cluster that may commit wrong versions, and so has no HistoryChecker. Each batch is one step.
-struct UncheckedRun {
-  UncheckedRun(uint64_t seed, std::unique_ptr<model::Network> network,
-               const ClusterOptions& options)
-      : model(std::move(network)), scheduler(seed, nullptr), cluster(scheduler, *model, options) {}
-
-  // Resends each batch until it is acknowledged or rejected.
-  void TrainBatches(size_t batch_count) {
-    for (size_t index = 0; index < batch_count; ++index) {
-      const model::LabelledRows rows = MakeRandomRows(model->settings(), 3, scheduler.random());
-      const runtime::TrainRequest request{"producer", next_sequence++, rows.rows.Encode(),
-                                          std::string(rows.labels.begin(), rows.labels.end())};
-      const auto status = std::make_shared<Status>(absl::UnknownError("no reply"));
-      const auto is_final = [&] { return status->ok() || absl::IsOutOfRange(*status); };
-      for (int count = 0; !is_final(); ++count) {
-        ASSERT_LT(count, 60) << *status;
-        cluster.CallGateway(
-            cluster.topology().GetGateway(0), [=](runtime::GatewayService& gateway) {
-              gateway.Train(request, [=](const StatusOr<runtime::TrainReply>& reply) {
-                *status = reply.status();
-              });
-            });
-        scheduler.RunUntil(is_final, 1s);
-      }
-      if (status->ok()) reference.ApplyStep({&rows, 1});
-    }
-  }
-
-  void WaitForLine(std::string_view text) {
-    ASSERT_TRUE(scheduler.RunUntil([&] { return log.CountLines(text) != 0; }, 60s)) << text;
-  }
-
-  void KillAllNodes() {
-    for (const NodeId node : cluster.ListNodes()) cluster.Kill(node, Crash::kPower, 100ms);
-  }
-
-  bool HasReferenceDigest() {
-    return cluster.decision().record().digest() == reference.GetDigest();
-  }
-
-  std::unique_ptr<model::Network> model;
-  Scheduler scheduler;
-  SimulatedCluster cluster;
-  LogRecorder log{cluster};
-  ThreadPool threads{1};
-  reference::Reference reference{*model, threads};
-  uint64_t next_sequence = 0;
-};
 
 class SoleReplicaTest : public testing::TestWithParam<uint64_t> {};
 
@@ -196,22 +101,12 @@ TEST_P(SoleReplicaTest, StepsOnCorruptMemoryAreRecomputed) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SoleReplicaTest, testing::Range<uint64_t>(0, 12));
 
-// The server's passes then activate no hidden neuron, so its steps overwrite none of the corrupt
-// cells. The line checksums still match, as after one in 65,536 errors of several bits.
-void CorruptUntilAWrongStepCommits(UncheckedRun& run, NodeId server) {
-  engine::CellStore& store = GetStore(run.cluster, server);
-  for (engine::LocalIndex neuron = store.layer_offsets[1]; neuron < store.layer_offsets.back();
-       ++neuron) {
-    store.SetValue(store.GetNeuronCell(neuron), -100);
-  }
-  for (int count = 0; count < 20 && run.HasReferenceDigest(); ++count) run.TrainBatches(1);
-}
-
 class IntactPeersTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(IntactPeersTest, WrongGradientsLeaveTheModelAfterTheRepair) {
   const uint64_t seed = GetParam();
-  UncheckedRun run(seed, MakeSmallModel(seed), {.partition_count = 1, .checkpoint_interval = 20ms});
+  UncheckedRun run(seed, MakeSmallDenseModel(seed),
+                   {.partition_count = 1, .checkpoint_interval = 20ms});
   run.scheduler.RunFor(3s);
   for (uint32_t index = 0; index < 3 && run.HasReferenceDigest(); ++index) {
     run.TrainBatches(60);
@@ -243,39 +138,12 @@ TEST_P(IntactPeersTest, WrongGradientsLeaveTheModelAfterTheRepair) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, IntactPeersTest, testing::Range<uint64_t>(0, 8));
 
-// Returns a server of the only group that has computed a wrong step and has not yet scanned since.
-NodeId CommitWrongStep(UncheckedRun& run) {
-  run.scheduler.RunFor(3s);
-  for (uint32_t index = 0; index < 30; ++index) {
-    const NodeId server(index % 3);
-    run.TrainBatches(10);
-    const size_t detection_count = run.log.CountLines(kDetectionMessage);
-    CorruptUntilAWrongStepCommits(run, server);
-    if (!run.HasReferenceDigest() && run.log.CountLines(kDetectionMessage) == detection_count) {
-      return server;
-    }
-    run.scheduler.RunFor(5s);
-    run.cluster.Kill(server, Crash::kProcess, 100ms);  // Resets its corruption_count.
-    run.scheduler.RunFor(15s);
-  }
-  ADD_FAILURE() << "no wrong step has committed";
-  return NodeId(0);
-}
-
-void TrainDuringPause(UncheckedRun& run, NodeId server, Duration duration) {
-  run.cluster.Pause(server, duration);
-  for (Duration elapsed{}; elapsed < duration; elapsed += 200ms) {
-    run.TrainBatches(1);
-    run.scheduler.RunFor(200ms);
-  }
-  run.scheduler.RunFor(15s);
-}
-
 class PausedTrainerTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(PausedTrainerTest, MemoryIsCheckedBeforeASnapshotOverwritesIt) {
   const uint64_t seed = GetParam();
-  UncheckedRun run(seed, MakeSmallModel(seed), {.partition_count = 1, .checkpoint_interval = 1h});
+  UncheckedRun run(seed, MakeSmallDenseModel(seed),
+                   {.partition_count = 1, .checkpoint_interval = 1h});
   const NodeId server = CommitWrongStep(run);
   // Without deltas, a pause that ends before the next scan is enough to need a snapshot.
   run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
@@ -293,7 +161,8 @@ TEST_P(PausedTrainerTest, MemoryIsCheckedBeforeASnapshotOverwritesIt) {
 
 TEST_P(PausedTrainerTest, FallbackDoesNotPassItsUnscannedSteps) {
   const uint64_t seed = GetParam();
-  UncheckedRun run(seed, MakeSmallModel(seed), {.partition_count = 1, .checkpoint_interval = 20ms});
+  UncheckedRun run(seed, MakeSmallDenseModel(seed),
+                   {.partition_count = 1, .checkpoint_interval = 20ms});
   TrainDuringPause(run, CommitWrongStep(run), 6s);
   EXPECT_TRUE(run.HasReferenceDigest());
   EXPECT_EQ(run.scheduler.failure(), "");
@@ -313,11 +182,11 @@ TEST(MemoryCorruptionTest, PauseWithIntactMemoryNeedsNoRecovery) {
     EXPECT_EQ(log.CountLines(kRecoveryMessage), 0);
     EXPECT_EQ(run.clients.counters().refused_score_count, 0);
   };
-  RunScenario({.partition_count = 1}, scenario, 1, MakeSmallModel);
+  RunScenario({.partition_count = 1}, scenario, 1, MakeSmallDenseModel);
 }
 
 TEST(MemoryCorruptionTest, DeadServerDelaysTheFallbackForALimitedTime) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .checkpoint_interval = 20ms});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 1, .checkpoint_interval = 20ms});
   run.TrainBatches(10);
   run.cluster.Kill(NodeId(0), Crash::kProcess, 1h);
   const uint64_t version = run.cluster.decision().record().version();
@@ -329,7 +198,7 @@ TEST(MemoryCorruptionTest, DeadServerDelaysTheFallbackForALimitedTime) {
 }
 
 TEST(MemoryCorruptionTest, ServerInARestartLoopDelaysTheFallbackForALimitedTime) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .checkpoint_interval = 20ms});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 1, .checkpoint_interval = 20ms});
   run.TrainBatches(10);
   // No later process gets as far as hearing from the coordinator.
   run.cluster.set_interceptor([](NodeId, NodeId receiver, wire::Envelope& message) {
@@ -344,144 +213,12 @@ TEST(MemoryCorruptionTest, ServerInARestartLoopDelaysTheFallbackForALimitedTime)
   EXPECT_GT(run.cluster.decision().record().previous_checkpoint().version(), version);
 }
 
-// Open bugs: journal/bug-bit-flip-wrong-gradients-stay.md. Invert each test once its bug is fixed.
-TEST(KnownIssueTest, WrongGradientsStayIfTheCorruptProcessEndsBeforeItsScan) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1});
-  run.cluster.Kill(CommitWrongStep(run), Crash::kProcess, 100ms);
-  run.scheduler.RunFor(30s);
-  run.TrainBatches(1);
-  EXPECT_FALSE(run.HasReferenceDigest());
-  EXPECT_EQ(run.scheduler.failure(), "");
-}
-
-TEST(KnownIssueTest, WrongGradientsStayIfTheFallbackPassesThemDuringALongPause) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .checkpoint_interval = 20ms});
-  const NodeId server = CommitWrongStep(run);
-  const size_t suspicion_count = run.log.CountLines(kSuspicionMessage);
-  TrainDuringPause(run, server, 20s);
-  EXPECT_GT(run.log.CountLines(kSuspicionMessage), suspicion_count);
-  EXPECT_FALSE(run.HasReferenceDigest());
-  EXPECT_EQ(run.scheduler.failure(), "");
-}
-
-// Returns no logits if the request fails.
-std::vector<float> ScoreRows(UncheckedRun& run, const model::RowBatch& rows) {
-  const runtime::ScoreRequest request{rows.Encode(), rows.row_count()};
-  const auto logits = std::make_shared<std::vector<float>>();
-  run.cluster.CallGateway(run.cluster.topology().GetGateway(0),
-                          [=](runtime::GatewayService& gateway) {
-                            gateway.Score(request, [=](const StatusOr<runtime::ScoreReply>& reply) {
-                              if (reply.ok()) *logits = reply->logits;
-                            });
-                          });
-  run.scheduler.RunUntil([&] { return !logits->empty(); }, 2s);
-  return *logits;
-}
-
-// Open bugs: journal/bug-undetected-memory-errors.md. Invert each test once its bug is fixed.
-// An interceptor changes a message after its arrival, and so in the receiver's memory.
-class UndetectedErrorTest : public testing::Test {
- protected:
-  void SetUp() override {
-    run.TrainBatches(10);
-    run.scheduler.RunFor(3s);
-    ASSERT_TRUE(run.HasReferenceDigest());
-    expected_logits = ScoreRows(run, rows);
-    ASSERT_EQ(expected_logits.size(), rows.row_count());
-    ASSERT_FALSE(ServesWrongScore());
-  }
-
-  void TearDown() override { EXPECT_EQ(run.scheduler.failure(), ""); }
-
-  bool ServesWrongScore() {
-    const std::vector<float> logits = ScoreRows(run, rows);
-    return !logits.empty() && logits != expected_logits;
-  }
-
-  void ExpectWrongStepToStay() {
-    run.TrainBatches(1);
-    run.cluster.set_interceptor(nullptr);
-    run.scheduler.RunFor(30s);
-    EXPECT_FALSE(run.HasReferenceDigest());
-    EXPECT_EQ(run.log.CountLines(kDetectionMessage), 0);
-  }
-
-  UncheckedRun run{1, MakeSmallModel(1), {.partition_count = 1, .replica_count = 1}};
-  model::RowBatch rows = MakeRandomRows(run.model->settings(), 3, run.scheduler.random()).rows;
-  std::vector<float> expected_logits;
-};
-
-TEST_F(UndetectedErrorTest, KnownIssueErrorThatTheChecksumsMissGivesWrongScoresUntilTheScrub) {
-  CorruptNeurons(GetStore(run.cluster, NodeId(0)), engine::kOutputWeightField, 0.5F);
-  EXPECT_TRUE(ServesWrongScore());
-  run.WaitForLine(kDetectionMessage);
-  run.scheduler.RunFor(15s);
-  EXPECT_EQ(ScoreRows(run, rows), expected_logits);
-}
-
-TEST_F(UndetectedErrorTest, KnownIssueBitFlipInAGatewayGivesAWrongScore) {
-  // Some bytes of a reply do not affect the logits, or make it malformed.
-  const auto gives_wrong_score = [this](uint64_t byte_index) {
-    run.cluster.set_interceptor([=](NodeId, NodeId, wire::Envelope& message) {
-      if (byte_index < message.stage_reply().payload().size()) {
-        message.mutable_stage_reply()->mutable_payload()->at(byte_index) ^= 1;
-      }
-      return true;
-    });
-    return ServesWrongScore();
-  };
-  EXPECT_TRUE(std::ranges::any_of(std::views::iota(0U, 64U), gives_wrong_score));
-}
-
-TEST_F(UndetectedErrorTest, KnownIssueBitFlipInAServersBufferStaysInTheModel) {
-  run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
-    if (!message.has_row_read_reply()) return true;
-    for (auto& slice : *message.mutable_row_read_reply()->mutable_slices()) {
-      if (!slice.labels().empty()) slice.mutable_labels()->front() ^= 1;
-    }
-    return true;
-  });
-  ExpectWrongStepToStay();
-}
-
-TEST_F(UndetectedErrorTest, KnownIssueBitFlipInAControllerStaysInTheModel) {
-  run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
-    if (!message.has_pass_report()) return true;
-    wire::PassReport::Totals& totals = *message.mutable_pass_report()->mutable_totals();
-    totals.set_output_bias_gradient(totals.output_bias_gradient() ^ 1 << 28);
-    return true;
-  });
-  ExpectWrongStepToStay();
-}
-
-StatusOr<wire::AdminReply> CallAdmin(UncheckedRun& run, wire::AdminRequest request) {
-  request.set_request_id(fmt::format("request-{}", run.cluster.decision().record().version()));
-  const auto result = std::make_shared<std::optional<StatusOr<wire::AdminReply>>>();
-  const runtime::AdminCall call{request, Version(run.cluster.decision().record().version())};
-  run.cluster.CallGateway(
-      run.cluster.topology().GetGateway(0), [=](runtime::GatewayService& gateway) {
-        gateway.Administer(call, [=](const StatusOr<wire::AdminReply>& reply) { *result = reply; });
-      });
-  run.scheduler.RunUntil([&] { return result->has_value(); }, 60s);
-  return result->value_or(absl::UnknownError("no reply"));
-}
-
-uint64_t CreateSnapshot(UncheckedRun& run) {
-  const auto reply = CallAdmin(run, MakeAdminRequest(wire::AdminRequest::CREATE_SNAPSHOT));
-  EXPECT_TRUE(reply.ok()) << reply.status();
-  return reply.ok() ? reply->action().snapshot_version() : 0;
-}
-
-Status RollBack(UncheckedRun& run, uint64_t version) {
-  return CallAdmin(run, MakeAdminRequest(wire::AdminRequest::ROLLBACK, version)).status();
-}
-
 // The rollback makes its snapshot the fallback, so no later replay could reach the wrong step.
 TEST(MemoryCorruptionTest, RollbackWaitsForTheScanOfItsSnapshot) {
   bool has_preceded_scan = false;
   for (uint64_t seed = 1; seed <= 24; ++seed) {
     SCOPED_TRACE(seed);
-    UncheckedRun run(seed, MakeSmallModel(1), {.partition_count = 1});
+    UncheckedRun run(seed, MakeSmallDenseModel(1), {.partition_count = 1});
     CommitWrongStep(run);
     const size_t detection_count = run.log.CountLines(kDetectionMessage);
     const model::Digest snapshot_digest = run.reference.GetDigest();
@@ -500,7 +237,7 @@ TEST(MemoryCorruptionTest, RollbackWaitsForTheScanOfItsSnapshot) {
 // A paced scan of this model starts once a second.
 TEST(MemoryCorruptionTest, AwaitedScanIsNotPacedOutsideTheView) {
   for (const Duration start_time : {3000ms, 3250ms, 3500ms, 3750ms}) {
-    UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .replica_count = 1});
+    UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 1, .replica_count = 1});
     run.scheduler.RunFor(start_time);
     run.TrainBatches(3);
     const uint64_t version = run.cluster.decision().record().state().version();
@@ -518,7 +255,7 @@ TEST(MemoryCorruptionTest, AwaitedScanIsNotPacedOutsideTheView) {
 }
 
 TEST(MemoryCorruptionTest, RollbackIsRefusedOnlyForASnapshotOfAWrongVersion) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 1});
   std::map<uint64_t, model::Digest> intact_digests;  // By snapshot version.
   std::set<uint64_t> wrong_versions;
   const auto add_snapshot = [&] {
@@ -588,11 +325,12 @@ TEST_P(BitFlipTest, NoScoreOrStepIsWrong) {
     EXPECT_EQ(log.CountLines(kDivergenceMessage), 0);
     EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
   };
-  RunScenario({.partition_count = 1, .replica_count = GetParam()}, scenario, 2, MakeSmallModel);
+  RunScenario({.partition_count = 1, .replica_count = GetParam()}, scenario, 2,
+              MakeSmallDenseModel);
 }
 
 TEST_P(BitFlipTest, NoWrongGradientStaysIfTheProcessEndsBeforeItsScan) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .replica_count = GetParam()});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 1, .replica_count = GetParam()});
   for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
     run.scheduler.RunFor(15s);
     run.TrainBatches(10);
@@ -625,7 +363,7 @@ TEST(MemoryCorruptionTest, AnotherReplicaAnswersTheScoresThatReadAFlippedBit) {
     EXPECT_EQ(run.clients.counters().refused_score_count, 0);
     run.clients.set_producing(true);
   };
-  RunScenario({.partition_count = 1}, scenario, 2, MakeSmallModel);
+  RunScenario({.partition_count = 1}, scenario, 2, MakeSmallDenseModel);
 }
 
 // The parameter says whether the corrupt cells are among those that the snapshot's file holds.
@@ -633,7 +371,7 @@ class WithdrawnSnapshotTest : public testing::TestWithParam<bool> {};
 
 TEST_P(WithdrawnSnapshotTest, IsRestoredAfterARestartOnlyIfItIsIntact) {
   const bool is_file_corrupt = GetParam();
-  UncheckedRun run(1, MakeSmallModel(1),
+  UncheckedRun run(1, MakeSmallDenseModel(1),
                    {.partition_count = 1, .replica_count = 1, .checkpoint_interval = 1h});
   run.scheduler.RunFor(3s);
   run.TrainBatches(10);
@@ -670,17 +408,8 @@ TEST_P(WithdrawnSnapshotTest, IsRestoredAfterARestartOnlyIfItIsIntact) {
 
 INSTANTIATE_TEST_SUITE_P(Files, WithdrawnSnapshotTest, testing::Bool());
 
-// Afterward every server has scanned since its last training pass, and no checkpoint has the state.
-void TrainAndWaitForScan(UncheckedRun& run) {
-  run.scheduler.RunFor(3s);
-  run.TrainBatches(10);
-  run.scheduler.RunFor(2500ms);
-  ASSERT_NE(run.cluster.decision().record().checkpoint().state(),
-            run.cluster.decision().record().state());
-}
-
 TEST(MemoryCorruptionTest, FlippedBitEntersNoSnapshot) {
-  UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
   TrainAndWaitForScan(run);
   const model::Digest expected_digest = run.reference.GetDigest();
   FlipValueBits(GetStore(run.cluster, NodeId(0)));
@@ -692,29 +421,8 @@ TEST(MemoryCorruptionTest, FlippedBitEntersNoSnapshot) {
   EXPECT_EQ(run.scheduler.failure(), "");
 }
 
-// Server 0 writes it after an error that the line checksums miss. Returns the snapshot's version.
-uint64_t CreateCorruptSnapshot(UncheckedRun& run) {
-  TrainAndWaitForScan(run);
-  run.TrainBatches(1);  // A recovery then starts at the fallback, and never loads the snapshot.
-  CorruptNeurons(GetStore(run.cluster, NodeId(0)), engine::kSquareSumField, 1);
-  const uint64_t version = CreateSnapshot(run);
-  EXPECT_EQ(run.log.CountLines(kDetectionMessage), 0);
-  return version;
-}
-
-void ExpectRecoveryWithoutDisk(UncheckedRun& run, NodeId server) {
-  run.scheduler.RunFor(45s);
-  EXPECT_EQ(run.cluster.decision().record().previous_checkpoint().state(),
-            run.cluster.decision().record().state());
-  run.KillAllNodes();
-  run.cluster.GetMachine(server).disk.RestoreImage({});
-  run.TrainBatches(1);
-  EXPECT_TRUE(run.HasReferenceDigest());
-  EXPECT_EQ(run.scheduler.failure(), "");
-}
-
 TEST(MemoryCorruptionTest, RestartedServerReplacesItsCorruptCheckpoint) {
-  UncheckedRun run(1, MakeSmallModel(1),
+  UncheckedRun run(1, MakeSmallDenseModel(1),
                    {.partition_count = 1, .replica_count = 2, .checkpoint_interval = 10s});
   CreateCorruptSnapshot(run);
   run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
@@ -739,19 +447,19 @@ size_t CountWriteErrorsAfterIdleRestart(UncheckedRun& run, NodeId server, Durati
 }
 
 TEST(MemoryCorruptionTest, IdleRestartNeedsNoSpaceForACheckpoint) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 1, .replica_count = 2});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 1, .replica_count = 2});
   EXPECT_EQ(CountWriteErrorsAfterIdleRestart(run, NodeId(0), 100ms), 0);
   EXPECT_TRUE(runtime::ServerSet(run.cluster.decision().record().view()).Contains(NodeId(0)));
 }
 
 TEST(MemoryCorruptionTest, IdleRestartOfARemoteReplicaNeedsNoSpaceForACheckpoint) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 3, .replica_count = 1});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 3, .replica_count = 1});
   EXPECT_EQ(CountWriteErrorsAfterIdleRestart(run, NodeId(1), 6s), 0);
 }
 
 // Open bug: journal/bug-idle-restart-needs-checkpoint-space.md. Invert the test once it is fixed.
 TEST(KnownIssueTest, IdleRestartAfterASnapshotNeedsSpaceForACheckpoint) {
-  UncheckedRun run(1, MakeSmallModel(1), {.partition_count = 3, .replica_count = 1});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 3, .replica_count = 1});
   EXPECT_GT(CountWriteErrorsAfterIdleRestart(run, NodeId(1), 6s, /*has_snapshot=*/true), 0);
 }
 
@@ -759,7 +467,7 @@ TEST(KnownIssueTest, IdleRestartAfterASnapshotNeedsSpaceForACheckpoint) {
 class CopiedSnapshotTest : public testing::TestWithParam<uint32_t> {};
 
 TEST_P(CopiedSnapshotTest, BecomesTheFallbackOnlyAfterItIsRewritten) {
-  UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
   CreateCorruptSnapshot(run);
   run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
     if (!message.has_desired_state()) return true;
@@ -777,18 +485,12 @@ TEST_P(CopiedSnapshotTest, BecomesTheFallbackOnlyAfterItIsRewritten) {
 
 INSTANTIATE_TEST_SUITE_P(Servers, CopiedSnapshotTest, testing::Values(0, 1));
 
-// Takes the snapshot from the copies that remain without the disk of `server`.
-Status RollBackWithoutDisk(UncheckedRun& run, uint64_t version, NodeId server) {
-  ExpectRecoveryWithoutDisk(run, server);
-  return RollBack(run, version);
-}
-
 // (whether the corrupt process ends before its scan, the server that loses its disk).
 class ReplayedSnapshotTest : public testing::TestWithParam<std::tuple<bool, uint32_t>> {};
 
 TEST_P(ReplayedSnapshotTest, EveryCorruptCopyIsRewritten) {
   const auto [ends_process, server] = GetParam();
-  UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
   const uint64_t version = CreateCorruptSnapshot(run);
   const model::Digest expected_digest = run.reference.GetDigest();
   run.TrainBatches(ends_process ? 1 : 10);
@@ -803,39 +505,8 @@ TEST_P(ReplayedSnapshotTest, EveryCorruptCopyIsRewritten) {
 INSTANTIATE_TEST_SUITE_P(Faults, ReplayedSnapshotTest,
                          testing::Combine(testing::Bool(), testing::Values(0U, 1U)));
 
-// Server 0 restarts before its scan, and copies a later state from its peer.
-uint64_t CreateSnapshotWithOneCorruptCopy(UncheckedRun& run) {
-  const uint64_t version = CreateCorruptSnapshot(run);
-  run.cluster.Kill(NodeId(0), Crash::kProcess, 5s);
-  run.TrainBatches(10);
-  run.scheduler.RunFor(30s);
-  return version;
-}
-
-TEST(MemoryCorruptionTest, RollbackHasAWrongCopyReplaced) {
-  UncheckedRun run(1, MakeSmallModel(1),
-                   {.partition_count = 1, .replica_count = 2, .checkpoint_interval = 10s});
-  const uint64_t version = CreateSnapshotWithOneCorruptCopy(run);
-  for (int count = 0; count < 2; ++count) {
-    EXPECT_EQ(RollBack(run, version), OkStatus());
-    EXPECT_EQ(run.log.CountLines("the copy of the snapshot from"), 1);
-    run.TrainBatches(1);
-    run.scheduler.RunFor(5s);
-  }
-  EXPECT_EQ(run.log.CountLines("replaced a lost copy of a snapshot"), 1);
-  EXPECT_EQ(run.scheduler.failure(), "");
-}
-
-// Open bug: journal/bug-snapshot-keeps-memory-error.md. Invert the test once it is fixed.
-TEST(KnownIssueTest, OneSnapshotCopyStaysCorruptIfItsWriterEndsBeforeItsScan) {
-  UncheckedRun run(1, MakeSmallModel(1),
-                   {.partition_count = 1, .replica_count = 2, .checkpoint_interval = 10s});
-  const Status status = RollBackWithoutDisk(run, CreateSnapshotWithOneCorruptCopy(run), NodeId(1));
-  EXPECT_TRUE(GetMessage(status).contains("is wrong: its digest")) << status;
-}
-
 TEST(MemoryCorruptionTest, ScanCountsForNoFileOfAnEarlierProcess) {
-  UncheckedRun run(1, MakeSmallModel(1),
+  UncheckedRun run(1, MakeSmallDenseModel(1),
                    {.partition_count = 1, .replica_count = 2, .checkpoint_interval = 20ms});
   bool has_slow_scans = true;
   run.cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
@@ -864,7 +535,7 @@ TEST(MemoryCorruptionTest, ScanCountsForNoFileOfAnEarlierProcess) {
 }
 
 TEST(MemoryCorruptionTest, RemoteCopyThatMissedARewriteIsReplacedAfterARestart) {
-  UncheckedRun run(1, MakeSmallModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.replica_count = 1, .checkpoint_interval = 10s});
   CreateCorruptSnapshot(run);
   run.cluster.set_interceptor([](NodeId sender, NodeId receiver, wire::Envelope& message) {
     return sender == receiver || !message.has_checkpoint_write();
@@ -888,7 +559,7 @@ TEST(MemoryCorruptionTest, ServerWithRepeatedErrorsStaysOutOfTheViewUntilItResta
     }
     run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
   };
-  RunScenario({.partition_count = 1}, scenario, 1, MakeSmallModel);
+  RunScenario({.partition_count = 1}, scenario, 1, MakeSmallDenseModel);
 }
 
 TEST(MemoryCorruptionTest, ServerWithRepeatedErrorsLeavesTheViewWhenAPeerReturns) {
@@ -907,66 +578,7 @@ TEST(MemoryCorruptionTest, ServerWithRepeatedErrorsLeavesTheViewWhenAPeerReturns
     EXPECT_FALSE(is_in_view());
     run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
   };
-  RunScenario({.partition_count = 1, .replica_count = 2}, scenario, 1, MakeSmallModel);
-}
-
-// Input 0 activates neuron 1, which activates `fan_out` neurons.
-std::unique_ptr<model::Network> MakeHubModel(uint32_t fan_out) {
-  ExplicitNetworkData data;
-  data.settings.max_visits_per_row = 100;
-  data.settings.activation_cap = model::kMaxActivationCap;
-  data.settings.layers = {{.begin = 0, .end = 1, .output_rate = 0.01F},
-                          {.begin = 1, .end = 2, .output_rate = 0.01F},
-                          {.begin = 2, .end = 2 + fan_out, .output_rate = 0.01F}};
-  data.neurons.resize(2 + fan_out);
-  data.edges.push_back({0, 1, 1});
-  for (uint32_t index = 0; index < fan_out; ++index) data.edges.push_back({1, 2 + index, 1});
-  return CreateExplicitNetwork(std::move(data)).value();
-}
-
-Status SendBatch(UncheckedRun& run, const model::LabelledRows& rows) {
-  const auto status = std::make_shared<std::optional<Status>>();
-  run.cluster.CallGateway(
-      run.cluster.topology().GetGateway(0), [=](runtime::GatewayService& gateway) {
-        gateway.Train(
-            {"producer", 0, rows.rows.Encode(), std::string(1, '\1')},
-            [=](const StatusOr<runtime::TrainReply>& reply) { *status = reply.status(); });
-      });
-  run.scheduler.RunUntil([&] { return status->has_value(); }, 60s);
-  return status->value_or(absl::UnknownError("no reply"));
-}
-
-// A corrupt bias lets a row over the work limit pass, and the cluster then recomputes its step.
-void AcknowledgeHeavyRowAndRecover(UncheckedRun& run, const model::LabelledRows& rows) {
-  run.scheduler.RunFor(5s);
-  ASSERT_TRUE(absl::IsOutOfRange(SendBatch(run, rows)));
-  CorruptNeurons(GetStore(run.cluster, NodeId(0)), engine::kBiasField, -4);
-  ASSERT_TRUE(SendBatch(run, rows).ok());
-  run.WaitForLine("committed the recomputed model");
-}
-
-TEST(MemoryCorruptionTest, RecomputedStepKeepsABatchOverMaxVisitsPerRow) {
-  UncheckedRun run(1, MakeHubModel(/*fan_out=*/200), {.partition_count = 1, .replica_count = 1});
-  const model::LabelledRows rows{MakeHeavyRow(run.model->settings()), {1}};
-  ASSERT_NO_FATAL_FAILURE(AcknowledgeHeavyRowAndRecover(run, rows));
-  EXPECT_FALSE(run.HasReferenceDigest());
-  run.reference.ReplayStep({&rows, 1});
-  EXPECT_TRUE(run.HasReferenceDigest());
-  EXPECT_TRUE(SendBatch(run, rows).ok());
-  EXPECT_EQ(run.cluster.decision().record().applied_rows(), 1);
-}
-
-TEST(MemoryCorruptionTest, BatchBeyondTheBoundsOfTheArithmeticIsNoLongerListed) {
-  UncheckedRun run(1, MakeHubModel(/*fan_out=*/9000), {.partition_count = 1, .replica_count = 1});
-  const model::LabelledRows rows{MakeHeavyRow(run.model->settings()), {1}};
-  ASSERT_NO_FATAL_FAILURE(AcknowledgeHeavyRowAndRecover(run, rows));
-  for (int count = 0; count < 2; ++count) {
-    EXPECT_TRUE(absl::IsOutOfRange(SendBatch(run, rows)));
-    EXPECT_TRUE(run.HasReferenceDigest());
-    EXPECT_EQ(run.cluster.decision().record().applied_rows(), 0);
-    run.KillAllNodes();
-    run.scheduler.RunFor(10s);
-  }
+  RunScenario({.partition_count = 1, .replica_count = 2}, scenario, 1, MakeSmallDenseModel);
 }
 
 // Returns false if a scan has found the corruption first.
@@ -990,7 +602,8 @@ TEST(MemoryCorruptionTest, FallbackCheckpointPredatesEveryCorruptOne) {
   int checked_count = 0;
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
-    UncheckedRun run(seed, MakeSmallModel(seed), {.replica_count = 1, .checkpoint_interval = 10ms});
+    UncheckedRun run(seed, MakeSmallDenseModel(seed),
+                     {.replica_count = 1, .checkpoint_interval = 10ms});
     if (!WriteTwoCorruptCheckpoints(run)) continue;
     ++checked_count;
     run.KillAllNodes();

@@ -1,4 +1,4 @@
-"""How far a score can be from a float64 evaluation (docs/benchmark.md, Accuracy)."""
+"""How far a score can be from a float64 evaluation (docs/failures.md, Fault model)."""
 
 import math
 
@@ -10,10 +10,6 @@ INPUT_VALUE = 1 + 2**-13
 # the bias returns the rounded value to 0.5.
 WEIGHTS = [0.5 + 2**-13, 128, 128, 128]
 BIASES = [0, -63.5 - 2**-6 - 2**-7, -63.5, -63.5]
-
-
-class ToleranceExceededError(Exception):
-    pass
 
 
 @pytest.fixture
@@ -43,11 +39,9 @@ def test_four_layers_amplify_one_rounding_error_within_the_stated_bound(reply):
     activation, error_bound = evaluate_in_float64()
     assert activation == 0.5 + 2**-5
     assert activation - 0.5 <= error_bound
-    assert 1 / (1 + math.exp(-activation)) - 1 / (1 + math.exp(-0.5)) > 0.007
 
 
-@pytest.mark.xfail(strict=True, raises=ToleranceExceededError, reason="activations are float32")
-def test_scores_are_within_1e_5_of_float64(reply):
-    logit, _ = evaluate_in_float64()
-    if (error := abs(reply["scores"][0] - 1 / (1 + math.exp(-logit)))) > 1e-5:
-        raise ToleranceExceededError(f"the score differs from float64 by {error}")
+def test_score_follows_the_float32_arithmetic_and_not_float64(reply):
+    float64_logit, _ = evaluate_in_float64()
+    assert reply["scores"][0] == pytest.approx(1 / (1 + math.exp(-0.5)), abs=2**-24)
+    assert abs(reply["scores"][0] - 1 / (1 + math.exp(-float64_logit))) > 0.007
