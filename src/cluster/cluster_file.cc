@@ -12,6 +12,7 @@ namespace neurocut::cluster {
 namespace {
 
 constexpr uint32_t kClusterFileVersion = 3;
+constexpr uint32_t kFirstVersionWithReplacements = 3;
 
 // Leaves `value` unchanged if the key is absent or invalid.
 template <typename Value>
@@ -49,7 +50,7 @@ StatusOr<NodeConfig> ReadNode(model::TomlReader& reader, const std::string& pref
     node.partition =
         PartitionId(reader.ReadInteger(prefix + "partition", 0, kMaxNodeCount).value_or(0));
   }
-  if (format_version > 2) {
+  if (format_version >= kFirstVersionWithReplacements) {
     node.replaced_certificates =
         reader.ReadStrings(prefix + "replaced_certificates").value_or(std::vector<std::string>());
   }
@@ -191,6 +192,26 @@ StatusOr<ClusterConfig> ReadClusterFile(const std::filesystem::path& path) {
   StatusOr<ClusterConfig> config = ParseClusterFile(text);
   if (!config.ok()) return AddContext(config.status(), path.string());
   return config;
+}
+
+StatusOr<bool> CountsReplacements(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(path));
+  ASSIGN_OR_RETURN(model::TomlReader reader, model::TomlReader::Parse(text));
+  uint32_t format_version = 0;
+  ReadKey(reader, "format_version", format_version);
+  return format_version >= kFirstVersionWithReplacements;
+}
+
+Status CheckCountsReplacements(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const bool counts_replacements, CountsReplacements(path));
+  if (counts_replacements) return OkStatus();
+  return MakeError(
+      StatusCode::kFailedPrecondition,
+      "{} is from a release that did not count replacements, so a replaced machine could still "
+      "join. Run `neurocut credentials DEPLOYMENT --new-authority`, or with --nothing-replaced "
+      "instead if no machine was ever replaced. Then give each present host its new cluster.toml "
+      "and credentials/",
+      path.string());
 }
 
 Status WriteClusterFile(const std::filesystem::path& path, const ClusterConfig& config) {

@@ -18,6 +18,11 @@ StatusOr<std::string> FormatClusterFile(const ClusterConfig& config);
 
 StatusOr<ClusterConfig> ReadClusterFile(const std::filesystem::path& path);
 // Atomic and durable.
+// Whether the valid cluster file at `path` has a format that lists the replaced certificates.
+StatusOr<bool> CountsReplacements(const std::filesystem::path& path);
+// Fails with the upgrade step if it has not.
+Status CheckCountsReplacements(const std::filesystem::path& path);
+
 Status WriteClusterFile(const std::filesystem::path& path, const ClusterConfig& config);
 
 }  // namespace neurocut::cluster

@@ -199,6 +199,7 @@ Status ReplaceHost(const fs::path& directory, const std::string& old_host,
                      "{} has no hosts/; expected a directory that `neurocut init` wrote",
                      directory.string());
   }
+  RETURN_IF_ERROR(CheckCountsReplacements(directory / kClusterFileName));
   RETURN_IF_ERROR(ReadTokens(directory / "authority").status());
   // The cluster file is the commit point, and comes first, because it keeps the serial numbers of
   // the certificates that are then deleted. The marker names the command that has not finished.
@@ -223,11 +224,16 @@ Status ReplaceHost(const fs::path& directory, const std::string& old_host,
   return RemoveMarker(directory);
 }
 
-Status UpdateCredentials(const fs::path& directory, bool creates_authority) {
+Status UpdateCredentials(const fs::path& directory, CredentialsUpdate update) {
   ASSIGN_OR_RETURN(const LockedDeployment deployment, LockDeployment(directory));
+  const bool creates_authority = update.creates_authority;
   const std::string command = creates_authority ? "credentials --new-authority" : "credentials";
   RETURN_IF_ERROR(CheckMarker(directory, command));
   const ClusterConfig& config = deployment.config;
+  const fs::path cluster_file = directory / kClusterFileName;
+  if (!creates_authority && !update.is_nothing_replaced && !IsLocalCluster(config, directory)) {
+    RETURN_IF_ERROR(CheckCountsReplacements(cluster_file));
+  }
   const fs::path authority = directory / "authority";
   if (creates_authority) {
     RETURN_IF_ERROR(WriteFileAtomically(directory / kMarkerFileName, command));
@@ -238,6 +244,8 @@ Status UpdateCredentials(const fs::path& directory, bool creates_authority) {
   }
   RETURN_IF_ERROR(ReadTokens(authority).status());
   RETURN_IF_ERROR(WriteSharedFiles(config, directory));
+  ASSIGN_OR_RETURN(const bool counts_replacements, CountsReplacements(cluster_file));
+  if (!counts_replacements) RETURN_IF_ERROR(WriteClusterFile(cluster_file, config));
   return creates_authority ? RemoveMarker(directory) : OkStatus();
 }
 

@@ -29,8 +29,15 @@ Status WriteDeployment(ClusterConfig& config, const std::filesystem::path& model
 Status ReplaceHost(const std::filesystem::path& directory, const std::string& old_host,
                    const std::string& new_host);
 
-// With `creates_authority`, first replaces the authority, the tokens and every certificate.
-// `directory` may also be the cluster/ directory of `neurocut up --secure`.
-Status UpdateCredentials(const std::filesystem::path& directory, bool creates_authority);
+struct CredentialsUpdate {
+  // First replaces the authority, the tokens and every certificate.
+  bool creates_authority = false;
+  // The operator declares that no release which did not count replacements has replaced a machine.
+  bool is_nothing_replaced = false;
+};
+
+// `directory` may also be the cluster/ directory of `neurocut up --secure`. Upgrades a cluster file
+// that counts no replacements, which requires one of the fields of `update`.
+Status UpdateCredentials(const std::filesystem::path& directory, CredentialsUpdate update);
 
 }  // namespace neurocut::cluster

@@ -3,23 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/directory_origins.h"
 #include "replication/lineage.h"
-#include "storage/block_file.h"
+#include "replication/lost_commit_file.h"
 
 namespace neurocut::replication {
 namespace {
-
-constexpr char kFileName[] = "lost-commit";
-constexpr char kTemporaryFileName[] = "lost-commit.tmp";
-
-Status StoreLostCommit(runtime::Directory& directory,
-                       const std::optional<wire::LostCommit>& lost_commit) {
-  if (!lost_commit) return directory.RemoveFile(kFileName);
-  ASSIGN_OR_RETURN(auto writer, storage::BlockWriter::Create(directory, kTemporaryFileName));
-  RETURN_IF_ERROR(
-      writer.Append(storage::BlockType::kLostCommit, lost_commit->SerializeAsString()).status());
-  return writer.Publish(kFileName);
-}
 
 std::string DescribeMissingAcceptance(const wire::AcceptedLoss& loss) {
   return fmt::format("it follows the acceptance of cluster id {}, which they lack",
@@ -35,65 +24,71 @@ std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_vi
       kWrongAcceptedIdPrefix, accepted_id, present_id);
 }
 
-// A damaged file counts as absent. The other controllers and the witness have the same evidence.
-// A read error is returned, because a shared volume can give it on every node at once.
-StatusOr<std::optional<wire::LostCommit>> HistoryGuard::ReadLostCommit(
-    runtime::Directory& directory) {
-  const auto block = storage::ReadBlock(directory, kFileName, storage::kFirstBlockOffset);
-  if (storage::IsBlockReadError(block.status())) return block.status();
-  if (!absl::IsNotFound(block.status()) && !absl::IsDataLoss(block.status()))
-    RETURN_IF_ERROR(block.status());
-  wire::LostCommit lost_commit;
-  if (!block.ok() || !lost_commit.ParseFromString(block->payload)) return std::nullopt;
-  return lost_commit;
-}
-
 HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
                            const LogReplica& log, LineageChecker& lineage,
-                           runtime::Directory& directory, std::string cluster_id,
-                           std::string accepted_cluster_id)
+                           runtime::Directory& directory, HistoryOptions options)
     : environment_(environment),
       consensus_(consensus),
       log_(log),
       lineage_(lineage),
       directory_(directory),
-      cluster_id_(std::move(cluster_id)),
-      accepted_cluster_id_(std::move(accepted_cluster_id)),
+      options_(std::move(options)),
+      acceptances_(environment.topology()),
       check_times_(environment.topology().node_count(), kDistantPast),
-      reported_cluster_ids_(environment.topology().node_count()) {
+      reported_cluster_ids_(environment.topology().node_count()),
+      origins_(environment.topology().controller_count, wire::UNKNOWN_ORIGIN) {
+  origins_[environment.topology().GetControllerIndex(environment.self())] =
+      options_.directory_origin;
   const auto lost_commit = ReadLostCommit(directory);
   if (!lost_commit.ok()) environment_.Halt(lost_commit.status());
   lost_commit_ = lost_commit.value_or(std::nullopt);
   if (!lost_commit_) return;
-  ObserveClaim(GetClaim(*lost_commit_));
+  ObserveClaim(std::nullopt, GetClaim(*lost_commit_));
   environment_.Log(runtime::Severity::kWarning, DescribeStop());
 }
 
 std::string HistoryGuard::DescribeStop() const {
-  if (!lost_commit_) return DescribeWrongAcceptedId(accepted_cluster_id_, GetPresentClusterId());
-  return fmt::format(
-      "the controllers have lost commits: {}. The cluster has stopped, because continuing would "
-      "fork "
-      "the history. Restore the controllers' newest data directories, or give those commits up "
-      "with "
-      "--accept-lost-commits {}; see \"Lost commits\" in docs/operations.md",
-      lost_commit_->error(), GetPresentClusterId());
+  const std::string present_id = GetPresentClusterId();
+  const std::string own_id = GetPublicClusterId(options_.cluster_id, accepted_loss_);
+  if (!lost_commit_ && options_.accepted_cluster_id.empty()) {
+    return DescribeCopiedDirectories(present_id);
+  }
+  const std::string cause =
+      lost_commit_ ? fmt::format("the controllers have lost commits: {}. ", lost_commit_->error())
+                   : "";
+  if (HasConflictingHistory()) {
+    return fmt::format(
+        "{}The cluster has stopped, because its nodes have histories that cannot be merged. "
+        "History "
+        "{} is in the log of {}, and ends at version {} with {} applied rows.{} Choose one with "
+        "--accept-lost-commits {} --keep-history ID; see \"Lost commits\" in docs/operations.md",
+        cause, own_id, environment_.topology().GetName(environment_.self()), log_.head()->version(),
+        log_.head()->applied_rows(), acceptances_.DescribeConflicts(accepted_loss_), present_id);
+  }
+  if (lost_commit_) {
+    return fmt::format(
+        "{}The cluster has stopped, because continuing would fork the history. Restore the "
+        "controllers' newest data directories, or give those commits up with "
+        "--accept-lost-commits {}; see \"Lost commits\" in docs/operations.md",
+        cause, present_id);
+  }
+  if (options_.accepted_cluster_id != present_id) {
+    return DescribeWrongAcceptedId(options_.accepted_cluster_id, present_id);
+  }
+  return fmt::format("{} {}, but the only reported history is {}; omit the option",
+                     kWrongKeptIdPrefix, options_.kept_cluster_id, own_id);
 }
 
 std::string HistoryGuard::GetPresentClusterId() const {
-  return GetPublicClusterId(cluster_id_, reported_loss_.epoch() > accepted_loss_.epoch()
-                                             ? reported_loss_
-                                             : accepted_loss_);
+  return GetPublicClusterId(options_.cluster_id, acceptances_.GetLatest(accepted_loss_));
 }
 
-void HistoryGuard::ObserveClaim(const Claim& claim) {
-  if (const auto* id = std::get_if<wire::RecordId>(&claim)) {
-    if (id->accepted_loss().epoch() > reported_loss_.epoch()) reported_loss_ = id->accepted_loss();
-  } else {
-    reported_epoch_ =
-        std::max(reported_epoch_, Epoch(std::get<wire::StateId>(claim).attempt().epoch()));
-  }
-  reported_epoch_ = std::max(reported_epoch_, Epoch(reported_loss_.epoch()));
+void HistoryGuard::ObserveClaim(std::optional<NodeId> node, const Claim& claim) {
+  const auto* id = std::get_if<wire::RecordId>(&claim);
+  if (id != nullptr) acceptances_.ObserveReport(node, id->accepted_loss(), id->version());
+  reported_epoch_ = std::max(
+      reported_epoch_, Epoch(id != nullptr ? id->accepted_loss().epoch()
+                                           : std::get<wire::StateId>(claim).attempt().epoch()));
 }
 
 bool HistoryGuard::IsReporting(NodeId node) const {
@@ -130,6 +125,9 @@ bool HistoryGuard::CheckGateway(NodeId gateway, const wire::RecordId& seen_recor
 
 bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& heartbeat) {
   check_times_[controller.value()] = environment_.GetTime();
+  origins_[environment_.topology().GetControllerIndex(controller)] = heartbeat.directory_origin();
+  acceptances_.ObserveReport(controller, heartbeat.accepted_loss(), heartbeat.head().version());
+  reported_epoch_ = std::max(reported_epoch_, Epoch(heartbeat.accepted_loss().epoch()));
   const HistoryRelation relation = lineage_.CompareHeartbeat(controller, heartbeat);
   WarnIfStillUnknown(controller, relation);
   if (!CheckAcceptedLoss(controller, heartbeat, relation)) return false;
@@ -204,8 +202,11 @@ bool HistoryGuard::IsLogExcluded(const wire::AcceptedLoss& loss, HistoryRelation
 
 bool HistoryGuard::HaveMostNodesAccepted(const wire::AcceptedLoss& loss) const {
   const runtime::Topology& topology = environment_.topology();
-  return std::cmp_greater(2 * std::ranges::count(reported_cluster_ids_, loss.cluster_id()),
-                          topology.node_count() - topology.controller_count);
+  uint32_t count = 0;
+  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+    count += reported_cluster_ids_[node.value()] == loss.cluster_id() && IsReporting(node);
+  }
+  return 2 * count > topology.node_count() - topology.controller_count;
 }
 
 void HistoryGuard::WarnIfStillUnknown(NodeId controller, HistoryRelation relation) {
@@ -223,8 +224,9 @@ void HistoryGuard::WarnIfStillUnknown(NodeId controller, HistoryRelation relatio
       runtime::Severity::kWarning,
       fmt::format(
           "ignoring {}: no full lineage shows yet that its log and this one have the same history. "
-          "A controller that has missed {} elections needs an empty data directory",
-          environment_.topology().GetName(controller), kMaxFullLineageSize));
+          "A controller that has missed {} elections, or {} under an earlier release, needs an "
+          "empty data directory",
+          environment_.topology().GetName(controller), kMaxFullLineageSize, kMaxLineageSize));
 }
 
 void HistoryGuard::ObserveAcceptedLoss(const wire::AcceptedLoss& loss) {
@@ -239,10 +241,22 @@ void HistoryGuard::ObserveAcceptedLoss(const wire::AcceptedLoss& loss) {
 bool HistoryGuard::CheckRecord(NodeId node, const wire::RecordId& id) {
   check_times_[node.value()] = environment_.GetTime();
   reported_cluster_ids_[node.value()] = id.accepted_loss().cluster_id();
-  if (!PrecedesAcceptedLoss(id)) {
-    return (!id.has_hash() && !id.has_accepted_loss()) || CheckClaim(node, id);
+  if (PrecedesAcceptedLoss(id)) {
+    SendLossNotice(node, {});
+    return false;
   }
-  SendLossNotice(node, {});
+  if (!id.has_hash() && !id.has_accepted_loss()) return true;
+  if (!CheckClaim(node, id)) return false;
+  if (lineage_.CanCompare(id)) return true;
+  // A stop would let any node with an old disk stop a cluster that has lost nothing.
+  if (is_confirmed() && lineage_.IsTooOld(id)) {
+    wire::LossNotice notice;
+    notice.set_refusal(fmt::format(
+        "{} has seen version {}, which precedes every election that the controllers remember, so "
+        "it may be of a lost history; move its data directory away, and start it with an empty one",
+        environment_.topology().GetName(node), id.version()));
+    SendLossNotice(node, std::move(notice));
+  }
   return false;
 }
 
@@ -257,7 +271,7 @@ void HistoryGuard::SendLossNotice(NodeId node, wire::LossNotice notice) {
 }
 
 bool HistoryGuard::CheckClaim(NodeId node, const Claim& claim) {
-  ObserveClaim(claim);
+  ObserveClaim(node, claim);
   if (IsAheadOfLog(claim)) {
     pending_claims_.try_emplace(node, claim, environment_.GetTime());
     return false;
@@ -316,16 +330,41 @@ bool HistoryGuard::IsResolved(const Claim& claim) const {
   return PrecedesAcceptedLoss(claim) || (!IsAheadOfLog(claim) && !ContradictsLog(claim));
 }
 
+// Other controllers matter only for a decision between histories, or about copied directories.
 bool HistoryGuard::HaveAllNodesReported() const {
   const runtime::Topology& topology = environment_.topology();
+  const bool needs_controllers = !options_.accepted_cluster_id.empty() ||
+                                 std::ranges::count(origins_, wire::COPIED_DIRECTORY) > 0;
   for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
-    if (topology.GetRole(node) != runtime::Role::kController && !IsReporting(node)) return false;
+    if (node == environment_.self() || IsReporting(node)) continue;
+    if (needs_controllers || topology.GetRole(node) != runtime::Role::kController) return false;
   }
   return true;
 }
 
-bool HistoryGuard::IsAcceptanceMissing() const {
-  if (accepted_cluster_id_.empty() || is_confirmed_ || has_confirmed_peer_) return false;
+bool HistoryGuard::HasConflictingHistory() const {
+  return log_.head() != nullptr && acceptances_.HasConflict(accepted_loss_);
+}
+
+// An empty controller copies the first head that it gets, and may so complete a majority for a
+// history that was given up. The logs therefore do not show which history is the present one.
+void HistoryGuard::RequestAcceptanceIfValid() {
+  const std::string& accepted_id = options_.accepted_cluster_id;
+  const std::string& kept_id = options_.kept_cluster_id;
+  if (accepted_id != GetPresentClusterId() && !acceptances_.IsLatest(accepted_id, accepted_loss_)) {
+    return;
+  }
+  if (kept_id.empty() ? !HasConflictingHistory()
+                      : kept_id == GetPublicClusterId(options_.cluster_id, accepted_loss_)) {
+    replaced_loss_epoch_ = accepted_loss_.epoch();
+  } else if (log_.head() != nullptr && acceptances_.IsConflicting(kept_id, accepted_loss_)) {
+    environment_.Halt(MakeLostLogError(*log_.head()));
+  }
+}
+
+bool HistoryGuard::NeedsOperator() const {
+  if (is_confirmed_ || has_confirmed_peer_) return false;
+  if (options_.accepted_cluster_id.empty()) return AreMostDirectoriesCopied(origins_);
   return !replaced_loss_epoch_ || accepted_loss_.epoch() == *replaced_loss_epoch_;
 }
 
@@ -339,9 +378,8 @@ void HistoryGuard::Advance(bool has_recent_commit) {
     }
     has_checked_nodes_ = now >= *confirmation_deadline_ || HaveAllNodesReported();
   }
-  if (has_checked_nodes_ && !replaced_loss_epoch_ && !accepted_cluster_id_.empty() &&
-      accepted_cluster_id_ == GetPresentClusterId()) {
-    replaced_loss_epoch_ = accepted_loss_.epoch();
+  if (has_checked_nodes_ && !replaced_loss_epoch_ && !options_.accepted_cluster_id.empty()) {
+    RequestAcceptanceIfValid();
   }
   if (lost_commit_ && IsResolved(GetClaim(*lost_commit_))) SetLostCommit(std::nullopt);
   if (lost_commit_) return;
@@ -350,14 +388,12 @@ void HistoryGuard::Advance(bool has_recent_commit) {
     return PrecedesAcceptedLoss(claim) || (!IsAheadOfLog(claim) && CheckClaim(entry.first, claim));
   });
   is_confirmed_ |= has_recent_commit;
-  const bool was_refused = is_acceptance_refused_;
-  is_acceptance_refused_ =
-      has_checked_nodes_ && IsAcceptanceMissing() && !is_acceptance_requested();
-  if (is_acceptance_refused_ && !was_refused) {
+  const bool is_refused = has_checked_nodes_ && NeedsOperator() && !is_acceptance_requested();
+  if (!std::exchange(is_start_refused_, is_refused) && is_refused) {
     environment_.Log(runtime::Severity::kWarning, DescribeStop());
   }
   if (has_pending_claims()) return ReadRegisterIfDue();
-  is_confirmed_ |= has_checked_nodes_ && !IsAcceptanceMissing();
+  is_confirmed_ |= has_checked_nodes_ && !NeedsOperator();
 }
 
 // Every claim was committed before it arrived, so a read that starts later must reach its version.
@@ -415,7 +451,7 @@ void HistoryGuard::Fail(NodeId witness, const Claim& claim, std::string_view dif
 
 void HistoryGuard::SetLostCommit(std::optional<wire::LostCommit> lost_commit) {
   lost_commit_ = std::move(lost_commit);
-  if (lost_commit_) ObserveClaim(GetClaim(*lost_commit_));
+  if (lost_commit_) ObserveClaim(std::nullopt, GetClaim(*lost_commit_));
   environment_.Log(
       runtime::Severity::kWarning,
       lost_commit_ ? DescribeStop() : "the missing commits were found or given up; the stop ends");

@@ -9,6 +9,7 @@
 
 #include "replication/lineage_checker.h"
 #include "replication/log_replica.h"
+#include "replication/reported_acceptances.h"
 #include "runtime/consensus_register.h"
 #include "runtime/directory.h"
 #include "runtime/environment.h"
@@ -16,7 +17,18 @@
 namespace neurocut::replication {
 
 inline constexpr std::string_view kWrongAcceptedIdPrefix = "--accept-lost-commits names";
+inline constexpr std::string_view kWrongKeptIdPrefix = "--keep-history names";
 std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_view present_id);
+
+struct HistoryOptions {
+  std::string cluster_id;  // That of the cluster file.
+  // Unless it is empty, lost commits are given up once, if this is the public cluster id.
+  std::string accepted_cluster_id;
+  // The public id of the history which that acceptance keeps. It may be empty unless another node
+  // reports an acceptance that the log lacks.
+  std::string kept_cluster_id;
+  wire::DirectoryOrigin directory_origin = wire::UNKNOWN_ORIGIN;
+};
 
 // Compares one controller's log with the commits that other nodes have seen, to detect commits that
 // the controllers have lost with their disks.
@@ -25,31 +37,26 @@ std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_vi
 // some version, or a version that a later read of the register does not reach. That proof is stored
 // in the log's directory. It stands until the log has the commit, or an operator accepts the loss.
 //
-// An operator who asks for an acceptance may have put back every disk, which leaves no proof. So a
-// request that has no effect stops the controller too, unless it can join a confirmed one.
+// Putting back every disk leaves no proof. So a controller that cannot join a confirmed one also
+// stops if most controllers' directories are copies, or if a requested acceptance has no effect.
 class HistoryGuard {
  public:
-  // Blocks. A missing or damaged file gives no value.
-  static StatusOr<std::optional<wire::LostCommit>> ReadLostCommit(runtime::Directory& directory);
-
-  // The reference arguments must outlive this object. `cluster_id` is that of the cluster file.
-  // `accepted_cluster_id` is that of --accept-lost-commits, or empty. Blocks while it reads a
-  // stored failure.
+  // The reference arguments must outlive this object. Blocks while it reads a stored failure.
   HistoryGuard(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
                const LogReplica& log, LineageChecker& lineage, runtime::Directory& directory,
-               std::string cluster_id, std::string accepted_cluster_id = "");
+               HistoryOptions options);
 
   // Present while commits are known to be lost.
   const std::optional<wire::LostCommit>& lost_commit() const { return lost_commit_; }
-  // Whether commits are lost, or accepted_cluster_id is not the present id.
-  bool is_stopped() const { return lost_commit_ || is_acceptance_refused_; }
+  // Whether commits are lost, or this start needs a decision of the operator.
+  bool is_stopped() const { return lost_commit_ || is_start_refused_; }
   // The cause and the remedies. Requires is_stopped().
   std::string DescribeStop() const;
   // The id that an acceptance must name. It is that of the latest accepted loss that any node
   // knows, so that an old option has no effect when the controllers lose that acceptance too.
   std::string GetPresentClusterId() const;
-  // Whether accepted_cluster_id has been the present id. The other nodes' reports come first,
-  // because they may show that it is out of date.
+  // Whether the options have asked to keep this log under the present id. The other nodes' reports
+  // come first, because they may show that the options are out of date.
   bool is_acceptance_requested() const { return replaced_loss_epoch_.has_value(); }
   // The latest that this controller knows. Its epoch is 0 if there is none.
   const wire::AcceptedLoss& accepted_loss() const { return accepted_loss_; }
@@ -64,8 +71,9 @@ class HistoryGuard {
   bool IsReporting(NodeId node) const;
 
   // These return whether the log's history includes everything that the node has seen. A server or
-  // gateway that has yet to give up an accepted loss gets a LossNotice. Only the coordinator's log
-  // is sure to be of the history that was kept, so only it tells a server which states are lost.
+  // gateway gets a LossNotice if it has yet to give up an accepted loss, or if its record is too
+  // old to compare. Only the coordinator's log is sure to be of the history that was kept, so only
+  // it tells a server which states are lost.
   bool CheckServer(NodeId server, const wire::ServerStatus& status, bool is_coordinator = false);
   // `seen_record` is empty if the gateway has seen none.
   bool CheckGateway(NodeId gateway, const wire::RecordId& seen_record);
@@ -95,10 +103,15 @@ class HistoryGuard {
   bool ContradictsLog(const wire::StateId& state) const;
   // Whether the log has the claimed commit, or its loss was accepted.
   bool IsResolved(const Claim& claim) const;
-  void ObserveClaim(const Claim& claim);
+  void ObserveClaim(std::optional<NodeId> node, const Claim& claim);
   bool HaveAllNodesReported() const;
-  // Whether accepted_cluster_id_ forbids the first confirmation among the controllers.
-  bool IsAcceptanceMissing() const;
+  // Whether the log has records, and another node reports an acceptance that they do not follow.
+  bool HasConflictingHistory() const;
+  // Halts the node if the options keep another history than the log's.
+  void RequestAcceptanceIfValid();
+  // Whether the options or the directories' origins forbid the first confirmation among the
+  // controllers.
+  bool NeedsOperator() const;
   bool CheckRecord(NodeId node, const wire::RecordId& id);
   bool CheckClaim(NodeId node, const Claim& claim);
   void SendLossNotice(NodeId node, wire::LossNotice notice);
@@ -109,7 +122,7 @@ class HistoryGuard {
                          HistoryRelation relation);
   // `relation` is that of the history which has accepted `loss`.
   bool IsLogExcluded(const wire::AcceptedLoss& loss, HistoryRelation relation) const;
-  // Whether more than half of all servers and gateways last reported `loss`.
+  // Whether more than half of all servers and gateways report `loss` at present.
   bool HaveMostNodesAccepted(const wire::AcceptedLoss& loss) const;
   void WarnIfStillUnknown(NodeId controller, HistoryRelation relation);
   void ReadRegisterIfDue();
@@ -121,11 +134,10 @@ class HistoryGuard {
   const LogReplica& log_;
   LineageChecker& lineage_;
   runtime::Directory& directory_;
-  const std::string cluster_id_;
-  const std::string accepted_cluster_id_;
+  const HistoryOptions options_;
   std::optional<wire::LostCommit> lost_commit_;
   wire::AcceptedLoss accepted_loss_;
-  wire::AcceptedLoss reported_loss_;  // The latest in any claim.
+  ReportedAcceptances acceptances_;
   Epoch reported_epoch_;
   std::optional<uint64_t> replaced_loss_epoch_;  // Of accepted_loss_ at the request.
   // Every server and gateway has reported since this process started, or counts as down.
@@ -133,13 +145,14 @@ class HistoryGuard {
   bool has_read_register_ = false;
   bool is_confirmed_ = false;
   bool has_confirmed_peer_ = false;
-  bool is_acceptance_refused_ = false;
+  bool is_start_refused_ = false;
   std::optional<TimePoint> confirmation_deadline_;
   std::vector<TimePoint> check_times_;             // For each node.
   std::map<NodeId, PendingClaim> pending_claims_;  // The earliest of each node.
   std::map<NodeId, TimePoint> warning_times_;      // Of controllers with kUnknown.
   std::map<NodeId, bool> is_excluded_by_peer_;     // IsLogExcluded, for its last heartbeat.
   std::vector<std::string> reported_cluster_ids_;  // Of each server's and gateway's accepted loss.
+  std::vector<wire::DirectoryOrigin> origins_;     // By controller index.
   bool is_reading_ = false;
   TimePoint last_read_time_ = kDistantPast;
 };

@@ -72,6 +72,10 @@ const wire::EpochStart* FindEpochStart(const wire::Record& record, uint64_t vers
   return FindEpochStart(record.lineage(), version);
 }
 
+bool HasDroppedEpochOf(const wire::Record& record, uint64_t version) {
+  return record.lineage_size() >= kMaxLineageSize && version < record.lineage(0).version();
+}
+
 bool HaveDiverged(const wire::Record& left, const wire::Record& right) {
   const uint64_t version = std::min(left.version(), right.version());
   const wire::EpochStart* left_start = FindEpochStart(left, version);

@@ -46,6 +46,9 @@ const wire::EpochStart* FindEpochStart(const Lineage& lineage, uint64_t version)
 // reach back that far. Requires version <= record.version().
 const wire::EpochStart* FindEpochStart(const wire::Record& record, uint64_t version);
 
+// Whether the lineage of `record` is full, and no longer has the epoch of `version`.
+bool HasDroppedEpochOf(const wire::Record& record, uint64_t version);
+
 // Whether their lineages prove that neither record descends from the other.
 bool HaveDiverged(const wire::Record& left, const wire::Record& right);
 

@@ -7,13 +7,10 @@
 namespace neurocut::replication {
 namespace {
 
+// The id 0 stands for an epoch that an earlier release dropped, which may have had any id.
 HistoryRelation CompareEpochIds(uint64_t left_id, uint64_t right_id) {
-  return left_id == right_id || left_id == 0 || right_id == 0 ? HistoryRelation::kSame
-                                                              : HistoryRelation::kDiverged;
-}
-
-bool HasDroppedEpochOf(const wire::Record& record, uint64_t version) {
-  return record.lineage_size() >= kMaxLineageSize && version < record.lineage(0).version();
+  if (left_id == right_id) return HistoryRelation::kSame;
+  return left_id == 0 || right_id == 0 ? HistoryRelation::kUnknown : HistoryRelation::kDiverged;
 }
 
 // Returns nullptr unless a full lineage has passed `version`. A snapshot that lacks pages counts,
@@ -69,9 +66,9 @@ HistoryRelation LineageChecker::CompareRecords(const wire::Record& own_record,
     return HaveDiverged(own_record, record) ? HistoryRelation::kDiverged : HistoryRelation::kSame;
   }
   const wire::EpochStart* start = FindEpochStart(record, version);
-  if (start == nullptr) return HistoryRelation::kSame;
   const std::optional<uint64_t> own_id = FindEpochId(version);
-  return own_id ? CompareEpochIds(*own_id, start->id()) : HistoryRelation::kUnknown;
+  return own_id ? CompareEpochIds(*own_id, start == nullptr ? 0 : start->id())
+                : HistoryRelation::kUnknown;
 }
 
 HistoryRelation LineageChecker::CompareDecision(const wire::Record& own_record,
@@ -90,7 +87,8 @@ HistoryRelation LineageChecker::CompareHeartbeat(NodeId controller,
   for (const wire::VersionId& ancestor : heartbeat.ancestors()) {
     const std::optional<uint64_t> own_id = FindEpochId(ancestor.version());
     if (!own_id) continue;
-    if (CompareEpochIds(*own_id, ancestor.epoch_id()) == HistoryRelation::kDiverged) {
+    const HistoryRelation ancestor_relation = CompareEpochIds(*own_id, ancestor.epoch_id());
+    if (ancestor_relation == HistoryRelation::kDiverged) {
       // All these epochs start after the ancestor, so none of them is in the log's history.
       for (const wire::EpochStart& start : heartbeat.head().lineage()) {
         diverged_versions_.try_emplace(start.id(), ancestor.version());
@@ -98,7 +96,7 @@ HistoryRelation LineageChecker::CompareHeartbeat(NodeId controller,
       return HistoryRelation::kDiverged;
     }
     // The histories may diverge after an earlier common version.
-    if (ancestor.version() == log_.head()->version()) return HistoryRelation::kSame;
+    if (ancestor.version() == log_.head()->version()) return ancestor_relation;
   }
   return HistoryRelation::kUnknown;
 }
@@ -113,6 +111,16 @@ void LineageChecker::FillHeartbeat(wire::Heartbeat& heartbeat) const {
       ancestor.set_epoch_id(*epoch_id);
     }
   }
+}
+
+bool LineageChecker::CanCompare(const wire::RecordId& id) const {
+  return !id.has_hash() || log_.head() == nullptr || id.version() > log_.head()->version() ||
+         log_.FindHash(Version(id.version())) || FindEpochStartInLog(id.version()) != nullptr ||
+         FindEpochId(id.version()) == id.epoch_id();
+}
+
+bool LineageChecker::IsTooOld(const wire::RecordId& id) const {
+  return !CanCompare(id) && FindFullLineage(log_, id.version()) != nullptr;
 }
 
 bool LineageChecker::IsInHistory(const wire::VersionId& id) const {

@@ -9,7 +9,7 @@
 namespace neurocut::replication {
 
 enum class HistoryRelation {
-  kSame,  // One record descends from the other, or a release without lineages left no evidence.
+  kSame,  // One record descends from the other, or both are of a release without lineages.
   kDiverged,
   kUnknown,  // The record must not enter the log, but proves no loss either.
 };
@@ -36,6 +36,10 @@ class LineageChecker {
   HistoryRelation CompareHeartbeat(NodeId controller, const wire::Heartbeat& heartbeat);
   // Sets the ancestors.
   void FillHeartbeat(wire::Heartbeat& heartbeat) const;
+  // False if `id` precedes the log, and no lineage has the epoch of its version at present.
+  bool CanCompare(const wire::RecordId& id) const;
+  // Whether that is permanent, and not because the applied batch table has yet to catch up.
+  bool IsTooOld(const wire::RecordId& id) const;
   // Whether the log has reached the epoch of `id`, and does not leave it before id.version().
   bool IsInHistory(const wire::VersionId& id) const;
 

@@ -37,6 +37,8 @@ VersionSnapshot VersionReader::GetPassVersion() const {
 void VersionReader::HandleCommitNotice(wire::Record record) {
   if (noticed_record_ && noticed_record_->version() >= record.version()) return;
   if (IsOfAnotherHistory(record)) return;
+  // The seen record is evidence, which only a controller's full lineage can check by now.
+  if (seen_record_id_.has_hash() && HasDroppedEpochOf(record, seen_record_id_.version())) return;
   noticed_record_ = std::make_shared<wire::Record>(std::move(record));
   ObserveRecord(noticed_record_);
 }
@@ -49,6 +51,25 @@ bool VersionReader::IsOfAnotherHistory(const wire::Record& record) const {
   // An older record cannot be compared with a stored id, and the controllers will pass it or stop.
   return seen_record_id_.has_hash() && (record.version() < seen_record_id_.version() ||
                                         IsOfAnotherEpoch(record, seen_record_id_));
+}
+
+// A real stop reaches every controller with the next heartbeat. One that a majority does not share
+// is that of a controller which has returned with a history that was given up.
+void VersionReader::UpdateHistoryStatus(TimePoint read_time) {
+  history_status_ = OkStatus();
+  uint32_t running_count = 0;
+  const std::string* error = nullptr;
+  for (const Controller& controller : controllers_) {
+    if (controller.read_time < read_time - environment_.tuning().GetReplyTimeout()) continue;
+    if (controller.history_error.empty()) {
+      ++running_count;
+    } else if (error == nullptr) {
+      error = &controller.history_error;
+    }
+  }
+  if (error != nullptr && running_count < environment_.topology().majority()) {
+    history_status_ = absl::UnavailableError(*error);
+  }
 }
 
 void VersionReader::ObserveRecord(const std::shared_ptr<const wire::Record>& record) {
@@ -116,9 +137,10 @@ void VersionReader::HandleReply(NodeId controller, wire::VersionReply& reply) {
   const runtime::Topology& topology = environment_.topology();
   if (send_time == kDistantPast || topology.GetRole(controller) != runtime::Role::kController)
     return;
-  history_status_ =
-      reply.history_error().empty() ? OkStatus() : absl::UnavailableError(reply.history_error());
   Controller& entry = controllers_[topology.GetControllerIndex(controller)];
+  entry.read_time = send_time;
+  entry.history_error = reply.history_error();
+  UpdateHistoryStatus(send_time);
   const std::shared_ptr<const wire::Record> head = TakeHead(reply, entry);
   // An older head, from a reordered reply or an old disk, proves nothing about entry.record.
   if (!head || (entry.record && head->version() < entry.record->version()) ||

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "runtime/environment.h"
@@ -42,7 +43,7 @@ class VersionReader {
   VersionSnapshot GetPassVersion() const;
   // The newest record that this gateway has seen. Empty before the first.
   const wire::RecordId& seen_record_id() const { return seen_record_id_; }
-  // An error while the controllers report that they have lost commits.
+  // An error while a controller reports a stop for lost commits, and no majority answers reads.
   const Status& history_status() const { return history_status_; }
 
   void HandleCommitNotice(wire::Record record);
@@ -60,11 +61,14 @@ class VersionReader {
     ReadId read_id;  // Of its latest reply.
     std::shared_ptr<const wire::Record> record;
     TimePoint committed_after = kDistantPast;
+    TimePoint read_time = kDistantPast;  // When the read of its latest reply was sent.
+    std::string history_error;           // Of that reply.
   };
 
   std::shared_ptr<const wire::Record> TakeHead(wire::VersionReply& reply,
                                                const Controller& sender) const;
   bool IsOfAnotherHistory(const wire::Record& record) const;
+  void UpdateHistoryStatus(TimePoint read_time);
   void ObserveRecord(const std::shared_ptr<const wire::Record>& record);
   bool HasUnconfirmedCommit() const;
   void CompleteReads();

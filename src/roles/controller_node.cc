@@ -31,8 +31,7 @@ ControllerNode::ControllerNode(
       row_reader_(environment_, log_, settings.input_count()),
       election_(environment_, consensus, log_, lineage_, peers_, connectivity_,
                 clock_.incarnation()),
-      history_(environment_, consensus, log_, lineage_, log, options_.cluster_id,
-               options_.accepted_cluster_id) {}
+      history_(environment_, consensus, log_, lineage_, log, options_.history) {}
 
 void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (!log_.is_open() || environment_.ConsumeMessage(sender, message)) return;
@@ -171,6 +170,8 @@ void ControllerNode::HandleVersionRead(NodeId gateway, const wire::VersionRead& 
   }
   // Until then, this controller may know less than it told gateways before its restart.
   if (!history_.is_confirmed()) return;
+  // A reply would replace the gateway's record, which may be the only evidence of a loss.
+  if (!lineage_.CanCompare(read.seen_record())) return;
   wire::Envelope message;
   wire::VersionReply& reply = *message.mutable_version_reply();
   *reply.mutable_timestamp() = read.timestamp();
@@ -365,7 +366,10 @@ void ControllerNode::SendHeartbeatIfDue(std::span<const runtime::SegmentKey> ope
   *heartbeat.mutable_timestamp() = clock_.TakeTimestamp();
   *heartbeat.mutable_hint() = election_.locator().MakeHint();
   heartbeat.set_is_coordinator(is_coordinator);
-  heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting());
+  // Operators replace the next disk once this controller is healthy, so its own must count by then.
+  heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting() &&
+                             !(options_.origin_file && options_.origin_file->is_pending()));
+  heartbeat.set_directory_origin(options_.history.directory_origin);
   heartbeat.set_lacks_retained_log(retained_log_repairer_.is_incomplete());
   heartbeat.set_log_space(log_space_.space());
   election_.FillHeartbeat(heartbeat);
@@ -404,6 +408,8 @@ TimePoint ControllerNode::Advance() {
   ObserveAcceptedLoss();
   if (election_.is_caught_up()) history_.Advance(UpdateHeadCommitTime() != kDistantPast);
   AcceptLossIfRequested();
+  if (options_.origin_file && history_.is_confirmed())
+    options_.origin_file->WriteIfDue(environment_);
   UpdateRole();
   log_.Advance();
   log_space_.Advance(log_.GetRetentionLimit());

@@ -14,6 +14,7 @@
 #include "replication/peer_tracker.h"
 #include "replication/retained_log_repairer.h"
 #include "replication/row_reader.h"
+#include "roles/origin_file.h"
 #include "runtime/consensus_register.h"
 #include "runtime/directory.h"
 #include "runtime/environment.h"
@@ -26,9 +27,8 @@ struct ControllerOptions {
   // Replay after a power failure covers about this much training.
   Duration checkpoint_interval = 10s;
   training::SnapshotOptions snapshots;
-  std::string cluster_id;  // That of the cluster file.
-  // Unless it is empty, lost commits are given up once, if this is the public cluster id.
-  std::string accepted_cluster_id;
+  replication::HistoryOptions history;
+  OriginFile* origin_file = nullptr;  // Optional. It must outlive the node.
 };
 
 // The controller role: a copy of the log, a source of version reads, and at times the coordinator.

@@ -12,6 +12,7 @@
 
 namespace neurocut::roles {
 
+inline constexpr std::string_view kIdentityFileName = "identity";
 inline constexpr std::string_view kCheckpointDirectoryName = "checkpoints";
 inline constexpr std::string_view kLogDirectoryName = "log";
 inline constexpr std::string_view kEtcdDirectoryName = "etcd";

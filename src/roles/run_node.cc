@@ -206,13 +206,17 @@ Status RunController(const NodeContext& context) {
   }
   ASSIGN_OR_RETURN(const auto consensus,
                    consensus::EtcdConsensus::Create(context.loop, std::move(etcd_options)));
+  OriginFile origin_file(data_directory);
   ControllerNode controller(
       context.loop, context.network.settings(), *log, *consensus,
       {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms),
        .snapshots = {std::chrono::milliseconds(context.config.snapshot_interval_ms),
                      context.config.snapshot_budget_mb * uint64_t{1'000'000}},
-       .cluster_id = context.config.cluster_id,
-       .accepted_cluster_id = context.options.accepted_cluster_id},
+       .history = {.cluster_id = context.config.cluster_id,
+                   .accepted_cluster_id = context.options.accepted_cluster_id,
+                   .kept_cluster_id = context.options.kept_cluster_id,
+                   .directory_origin = origin_file.origin()},
+       .origin_file = &origin_file},
       std::move(initial_applied_batch_table));
   ControllerProcess process(controller, *consensus);
   return RunLoop(context, process, consensus.get());
@@ -318,6 +322,8 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
   std::signal(SIGHUP, SIG_IGN);  // Until the watcher handles it.
   ASSIGN_OR_RETURN(const cluster::ClusterConfig config,
                    cluster::ReadClusterFile(options.cluster_file));
+  // A cluster without credentials is on loopback, and so has no machine to replace.
+  if (config.is_secure()) RETURN_IF_ERROR(cluster::CheckCountsReplacements(options.cluster_file));
   ASSIGN_OR_RETURN(const NodeId self, config.FindNode(options.name));
   const cluster::NodeConfig& node = config.nodes[self.value()];
   const fs::path config_directory = options.cluster_file.parent_path();

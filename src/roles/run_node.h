@@ -16,7 +16,9 @@ struct NodeOptions {
   std::string listen_host;
   uint32_t thread_count = 0;          // 0 selects the cluster file's value.
   bool accept_bare_majority = false;  // See EtcdOptions.
-  std::string accepted_cluster_id;    // See ControllerOptions.
+  // See HistoryOptions.
+  std::string accepted_cluster_id;
+  std::string kept_cluster_id;
 };
 
 // The exit status of a process that ends with `result`.

@@ -8,14 +8,26 @@ namespace {
 // Servers are many, and often share a disk.
 constexpr int kServerStatusesPerSync = 10;
 
+// Returns whether a controller has refused this node.
+bool HaltIfRefused(runtime::Environment& environment, const wire::Envelope& message) {
+  const std::string& refusal = message.loss_notice().refusal();
+  if (!refusal.empty()) environment.Halt(absl::FailedPreconditionError(refusal));
+  return !refusal.empty();
+}
+
 }  // namespace
 
 WitnessingServer::WitnessingServer(runtime::Environment& environment, runtime::Directory& directory,
                                    ServerNode& server)
-    : server_(server),
+    : environment_(environment),
+      server_(server),
       file_(environment, directory,
             kServerStatusesPerSync *
                 environment.tuning().GetStatusInterval(environment.topology())) {}
+
+void WitnessingServer::HandleMessage(NodeId sender, wire::Envelope& message) {
+  if (!HaltIfRefused(environment_, message)) server_.HandleMessage(sender, message);
+}
 
 TimePoint WitnessingServer::Advance() {
   return std::min({server_.Advance(), file_.StoreRecordId(server_.seen_record())});
@@ -29,6 +41,7 @@ WitnessingGateway::WitnessingGateway(transport::EventLoop& loop, runtime::Direct
       tokens_(loop, gateway.versions(), gateway.queries(), std::move(cluster_id)) {}
 
 void WitnessingGateway::HandleMessage(NodeId sender, wire::Envelope& message) {
+  if (HaltIfRefused(loop_, message)) return;
   const wire::RecordId& seen_id = gateway_.versions().seen_record_id();
   if (const wire::AcceptedLoss& loss = message.loss_notice().accepted_loss();
       loss.epoch() > seen_id.accepted_loss().epoch() && !new_accepted_loss_) {

@@ -17,13 +17,12 @@ class WitnessingServer final : public runtime::Node {
   WitnessingServer(runtime::Environment& environment, runtime::Directory& directory,
                    ServerNode& server);
 
-  void HandleMessage(NodeId sender, wire::Envelope& message) override {
-    server_.HandleMessage(sender, message);
-  }
+  void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override { server_.HandleLinkFailure(peer); }
   TimePoint Advance() override;
 
  private:
+  runtime::Environment& environment_;
   ServerNode& server_;
   replication::WitnessFile file_;
 };

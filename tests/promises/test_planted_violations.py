@@ -253,12 +253,13 @@ def test_planted_violation_is_reported(valid_history, plant_violation):
 
 
 def test_rollback_of_every_disk_is_reported(tmp_path):
-    """The cluster cannot detect this fault, and loses the second client's batches."""
+    """A restore that is declared as a move loses the second client's batches."""
     record_on_new_or_stopped_cluster(tmp_path, seed=0)
     subprocess.check_call(["cp", "-a", "--sparse=always", tmp_path / "data", tmp_path / "snapshot"])
     record_on_new_or_stopped_cluster(tmp_path, seed=1)
     shutil.rmtree(tmp_path / "data")
     (tmp_path / "snapshot").rename(tmp_path / "data")
+    subprocess.check_call([BINARY, "confirm-move", "--data-dir", tmp_path / "data"])
     operations = record_on_new_or_stopped_cluster(tmp_path, seed=2)
     shutil.rmtree(tmp_path / "data")
     report = check_history(operations, tmp_path / "network")

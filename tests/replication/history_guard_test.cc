@@ -63,7 +63,7 @@ class HistoryGuardTest : public testing::Test, public runtime::ConsensusRegister
   simulation::SimulatedDisk disk_;
   LogReplica log_{environment_, disk_, AppliedBatchTable(Version())};
   LineageChecker lineage_{log_};
-  HistoryGuard guard_{environment_, *this, log_, lineage_, disk_, "cluster"};
+  HistoryGuard guard_{environment_, *this, log_, lineage_, disk_, {"cluster"}};
   const wire::Record head_ = MakeSuccessor({}, 1);
   Handler on_read_;
 };
@@ -112,14 +112,19 @@ TEST_F(HistoryGuardTest, FailsOnAControllerOfAnotherHistory) {
   EXPECT_THAT(guard_.lost_commit().value().error(), HasSubstr("controller-1 has seen version 2"));
 }
 
-TEST_F(HistoryGuardTest, AcceptsARecordThatPrecedesTheLineage) {
+TEST_F(HistoryGuardTest, DefersARecordThatPrecedesTheLineageUntilTheTableHasIt) {
   const wire::Record old_record = MakeSuccessor(head_, 2);
   wire::Record record = old_record;
   for (int index = 0; index < kMaxLineageSize; ++index) record = MakeSuccessor(record, 3 + index);
   EXPECT_EQ(record.lineage_size(), kMaxLineageSize);
   EXPECT_EQ(FindEpochStart(record, old_record.version()), nullptr);
   log_.AddRecord(record);
-  EXPECT_TRUE(guard_.CheckGateway(gateway_, MakeRecordId(old_record)));
+  AdvanceGuard(0s);
+  AdvanceGuard(timeout_);
+  ASSERT_TRUE(guard_.is_confirmed());
+  EXPECT_FALSE(guard_.CheckGateway(gateway_, MakeRecordId(old_record)));
+  EXPECT_FALSE(guard_.is_stopped());
+  EXPECT_TRUE(environment_.TakeMessages().empty());
   EXPECT_FALSE(HaveDiverged(old_record, record));
 }
 
@@ -207,6 +212,67 @@ TEST_F(HistoryGuardTest, HaltsForOneControllersAcceptedLossOnceMostOtherNodesRep
   EXPECT_TRUE(absl::IsDataLoss(environment_.halt_error()));
 }
 
+TEST_F(HistoryGuardTest, ReportsOfNodesThatAreDownDoNotHalt) {
+  log_.AddRecord(MakeSuccessor(head_, 2));
+  wire::Heartbeat heartbeat;
+  *heartbeat.mutable_head() = head_;
+  *heartbeat.mutable_accepted_loss() = MakeLossAfter(head_);
+  wire::ServerStatus status;
+  *status.mutable_seen_record()->mutable_accepted_loss() = heartbeat.accepted_loss();
+  guard_.CheckServer(NodeId(0), status);
+  environment_.AdvanceTime(timeout_);
+  guard_.CheckGateway(gateway_, status.seen_record());
+  guard_.CheckController(topology_.GetController(1), heartbeat);
+  EXPECT_EQ(environment_.halt_error(), OkStatus());
+}
+
+// Two restores of one backup, whose acceptances have the same epoch.
+TEST_F(HistoryGuardTest, AcceptanceNeedsTheHistoryToKeepInAnyOrderOfReports) {
+  for (const bool is_reversed : {false, true}) {
+    for (const std::string kept_id : {"", "unknown", "cluster", "second"}) {
+      HistoryGuard guard(environment_, *this, log_, lineage_, disk_, {"cluster", "first", kept_id});
+      wire::RecordId id;
+      *id.mutable_accepted_loss() = MakeLossAfter(head_);
+      for (const bool is_first : {!is_reversed, is_reversed}) {
+        id.mutable_accepted_loss()->set_cluster_id(is_first ? "first" : "second");
+        guard.CheckGateway(gateway_, id);
+      }
+      EXPECT_THAT(guard.DescribeStop(),
+                  testing::AllOf(HasSubstr("History cluster"), HasSubstr("History first"),
+                                 HasSubstr("History second"), HasSubstr("commits first --keep")));
+      guard.Advance(/*has_recent_commit=*/false);
+      environment_.AdvanceTime(timeout_);
+      environment_.Halt(OkStatus());
+      guard.Advance(/*has_recent_commit=*/false);
+      EXPECT_EQ(guard.is_acceptance_requested(), kept_id == "cluster");
+      EXPECT_EQ(guard.is_stopped(), kept_id != "cluster");
+      EXPECT_EQ(absl::IsDataLoss(environment_.halt_error()), kept_id == "second");
+    }
+  }
+}
+
+TEST_F(HistoryGuardTest, CopiedDirectoryNeedsAnOriginalOrAConfirmedPeer) {
+  for (const auto& [origin, is_peer_confirmed, expected] :
+       {std::tuple(wire::COPIED_DIRECTORY, false, false),
+        std::tuple(wire::UNKNOWN_ORIGIN, false, false),
+        std::tuple(wire::ORIGINAL_DIRECTORY, false, true),
+        std::tuple(wire::COPIED_DIRECTORY, true, true)}) {
+    HistoryGuard guard(environment_, *this, log_, lineage_, disk_,
+                       {.cluster_id = "cluster", .directory_origin = wire::COPIED_DIRECTORY});
+    guard.CheckGateway(gateway_, {});
+    guard.CheckServer(NodeId(0), {});
+    guard.Advance(/*has_recent_commit=*/false);
+    EXPECT_FALSE(guard.is_confirmed() || guard.is_stopped()) << "the peer has yet to report";
+    wire::Heartbeat heartbeat;
+    heartbeat.set_directory_origin(origin);
+    heartbeat.set_has_lost_coordinator(is_peer_confirmed);
+    guard.CheckController(topology_.GetController(1), heartbeat);
+    guard.Advance(/*has_recent_commit=*/false);
+    EXPECT_EQ(guard.is_confirmed(), expected);
+    EXPECT_EQ(guard.is_stopped(), !expected);
+  }
+}
+
 // A controller whose history continues `record` for `election_count` epochs.
 struct LaterController {
   LaterController(const runtime::Topology& topology, wire::Record record, int election_count)
@@ -270,33 +336,47 @@ TEST_F(HistoryGuardTest, RefusesAHeadBeyondTheFullLineageWithoutStopping) {
   EXPECT_FALSE(guard_.lost_commit());
 }
 
-TEST_F(HistoryGuardTest, AcceptsAMuchLaterHeadIfAnEarlierReleaseDroppedTheOwnEpoch) {
-  wire::Record record = head_;
+TEST_F(HistoryGuardTest, AcceptsAMuchLaterHeadIfTheOwnHeadIsOfAReleaseWithoutLineages) {
+  wire::Record record = MakeSuccessor(head_, 2);
   record.clear_lineage();
+  log_.AddRecord(record);
   LaterController peer(topology_, record, kMaxLineageSize);
   peer.InstallTable();
-  EXPECT_EQ(peer.lineage.CompareRecord(head_), HistoryRelation::kSame);
-  EXPECT_TRUE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+  EXPECT_EQ(peer.lineage.CompareRecord(record), HistoryRelation::kSame);
+  EXPECT_TRUE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(record)));
 }
 
-// journal/bug-many-elections-hide-a-branch.md. Asserts the violation; invert it with the fix.
-TEST_F(HistoryGuardTest, KnownIssueLostReportPassesAfterTheFullLineageDropsItsEpoch) {
+TEST_F(HistoryGuardTest, RefusesANodeWhoseEpochTheFullLineageHasDropped) {
   const wire::Record kept_record = MakeSuccessor(head_, 2);
   const LaterController present(topology_, kept_record, kMaxFullLineageSize);
   log_.InstallAppliedBatchTable(present.table.MakeSnapshot());
   log_.AddRecord(*present.log.head());
+  guard_.Advance(/*has_recent_commit=*/true);
   wire::ServerStatus status;
   *status.mutable_seen_record() = MakeRecordId(MakeSuccessor(head_, 99));
-  EXPECT_TRUE(guard_.CheckGateway(gateway_, status.seen_record()));
+  EXPECT_FALSE(guard_.CheckGateway(gateway_, status.seen_record()));
+  EXPECT_FALSE(guard_.CheckServer(NodeId(0), status));
+  EXPECT_FALSE(guard_.is_stopped());
+  const auto messages = environment_.TakeMessages();
+  ASSERT_EQ(messages.size(), 2);
+  for (const auto& [receiver, message] : messages) {
+    EXPECT_THAT(message.loss_notice().refusal(), HasSubstr(topology_.GetName(receiver)));
+  }
+
+  // An empty node passes, and so does a current one that holds a snapshot of that age.
+  EXPECT_TRUE(guard_.CheckGateway(gateway_, {}));
+  *status.mutable_seen_record() = MakeRecordId(*present.log.head());
+  wire::StateId& state = *status.mutable_storage()->add_checkpoints()->mutable_state();
+  state.set_version(kept_record.version());
+  state.mutable_attempt()->set_epoch(kept_record.epoch());
   EXPECT_TRUE(guard_.CheckServer(NodeId(0), status));
-  EXPECT_FALSE(guard_.lost_commit());
 
   // The full lineage still has the epoch of the next version.
   EXPECT_FALSE(guard_.CheckGateway(gateway_, MakeRecordId(MakeSuccessor(kept_record, 99))));
+  EXPECT_TRUE(guard_.lost_commit());
 }
 
-// journal/bug-many-elections-hide-a-branch.md. Asserts the violation; invert it with the fix.
-TEST_F(HistoryGuardTest, KnownIssueLostHeadPassesIfAnEarlierReleaseDroppedItsEpoch) {
+TEST_F(HistoryGuardTest, RefusesAHeadIfAnEarlierReleaseDroppedItsEpoch) {
   wire::Record lost_record = MakeSuccessor({}, 99);
   ASSERT_TRUE(HaveDiverged(head_, lost_record));
   // An earlier release kept no full lineage during these elections.
@@ -305,7 +385,8 @@ TEST_F(HistoryGuardTest, KnownIssueLostHeadPassesIfAnEarlierReleaseDroppedItsEpo
   }
   LaterController peer(topology_, lost_record, 1);
   peer.InstallTable();
-  EXPECT_TRUE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+  EXPECT_FALSE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
+  EXPECT_EQ(peer.lineage.CompareRecord(head_), HistoryRelation::kUnknown);
   EXPECT_FALSE(guard_.lost_commit());
 }
 

@@ -60,17 +60,35 @@ TEST_F(VersionReaderTest, NeedsAMajorityOfDistinctControllers) {
   EXPECT_EQ(current().version, Version(5));
 }
 
-// journal/bug-empty-controller-completes-lost-majority.md. Invert it with the fix.
-TEST_F(VersionReaderTest, KnownIssueOneControllersStopOverridesTheMajority) {
+TEST_F(VersionReaderTest, OneControllersStopCountsOnlyWithoutARunningMajority) {
+  const auto reply_with_stop = [this](const Read& read, uint32_t controller_index) {
+    wire::VersionReply reply;
+    *reply.mutable_timestamp() = read.message.timestamp();
+    reply.set_history_error("the controllers have lost commits");
+    reader_.HandleReply(topology_.GetController(controller_index), reply);
+    return reader_.history_status();
+  };
   const Read read = SendRead();
   Reply(read.message, 0, 5, 0ms);
   Reply(read.message, 1, 5, 0ms);
-  ASSERT_TRUE(reader_.IsComplete(read.read_id));
-  wire::VersionReply reply;
-  *reply.mutable_timestamp() = read.message.timestamp();
-  reply.set_history_error("the controllers have lost commits");
-  reader_.HandleReply(topology_.GetController(2), reply);
-  EXPECT_FALSE(reader_.history_status().ok());
+  EXPECT_TRUE(reply_with_stop(read, 2).ok());
+  environment_.AdvanceTime(environment_.tuning().GetPollInterval());
+  EXPECT_FALSE(reply_with_stop(SendRead(), 1).ok());
+  Reply(SendRead().message, 1, 5, 0ms);
+  EXPECT_TRUE(reader_.history_status().ok());
+  environment_.AdvanceTime(2 * environment_.tuning().GetReplyTimeout());
+  EXPECT_FALSE(reply_with_stop(SendRead(), 2).ok());
+}
+
+TEST_F(VersionReaderTest, CommitNoticeDoesNotReplaceARecordThatItCannotBeComparedWith) {
+  Reply(SendRead().message, 0, 5);
+  wire::Record record;
+  for (int index = 0; index < kMaxLineageSize; ++index) {
+    record.set_version(6 + index);
+    AppendEpochStart(2 + index, record);
+  }
+  reader_.HandleCommitNotice(record);
+  EXPECT_EQ(reader_.seen_record_id().version(), 5);
 }
 
 TEST_F(VersionReaderTest, RepliesToAnEarlierReadDoNotCompleteALaterOne) {

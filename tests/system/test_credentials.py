@@ -44,6 +44,7 @@ def move_to_new_authority(cluster):
     cluster.stop()
     for host in cluster.list_hosts():
         cluster.copy_host_directory(host, "credentials")
+    cluster.copy_cluster_file()
     cluster.start()
 
 
@@ -192,6 +193,12 @@ def test_cluster_moves_to_a_new_authority_after_a_replacement(create_machines):
     assert probe_etcd_ports(cluster, load_node_key(cluster, "controller-0")) == {True}
 
 
+def write_format_2(cluster):
+    text = re.sub(r"format_version = \d+", "format_version = 2", cluster.cluster_file.read_text())
+    cluster.cluster_file.write_text(text)
+    cluster.copy_cluster_file()
+
+
 @pytest.fixture
 def format_2_replacement(create_machines, manage_cluster, tmp_path):
     """A stopped cluster, and the machine that an earlier release replaced in it."""
@@ -202,9 +209,10 @@ def format_2_replacement(create_machines, manage_cluster, tmp_path):
     cluster.get_gateway().train_batch(make_batch(0))
     cluster.stop()
     old_machines = manage_cluster(OldMachines(tmp_path / "old"))
+    write_format_2(cluster)
     cluster.detach_host(old_host, old_machines)
     # That release changed only the host, and its certificates named only the nodes.
-    text = cluster.cluster_file.read_text().replace("format_version = 3", "format_version = 2")
+    text = cluster.cluster_file.read_text()
     cluster.cluster_file.write_text(text.replace(f'"{old_host}"', f'"{new_host}"'))
     hosts_directory = cluster.output_directory / "hosts"
     (hosts_directory / old_host).rename(hosts_directory / new_host)
@@ -214,28 +222,39 @@ def format_2_replacement(create_machines, manage_cluster, tmp_path):
     return cluster, old_machines
 
 
-class ReplacedNodeAcceptedError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=ReplacedNodeAcceptedError, reason="format 2 has no counts")
 def test_host_that_format_2_replaced_is_refused(format_2_replacement):
     cluster, old_machines = format_2_replacement
-    cluster.start_nodes(*(cluster.nodes.keys() - old_machines.nodes.keys()))
-    [name] = old_machines.list_names("controller")
-    old_machines.start_nodes(name)
+    errors = [
+        get_error_output("node", **machines.get_node_options(name))
+        for machines in (cluster, old_machines)
+        for name in old_machines.nodes
+    ]
+    # No command upgrades the file as a side effect.
+    hosts = {"old_host": cluster.get_host(0), "new_host": cluster.get_host(8)}
+    errors.append(get_error_output("replace", cluster.output_directory, **hosts))
+    errors.append(get_error_output("credentials", cluster.output_directory))
+    assert all("--new-authority" in error and "--nothing-replaced" in error for error in errors)
 
-    def find_outcome():
-        text = old_machines.get_log_file(name).read_text()
-        return re.search(r"the peer refused this node|etcd: (catching up|voting)", text)
 
-    if wait_until(find_outcome, f"{name} is refused or has an etcd member")[0].startswith("etcd"):
-        raise ReplacedNodeAcceptedError
+def test_format_2_without_a_replacement_keeps_its_credentials(create_machines):
+    cluster = create_machines()
+    write_format_2(cluster)
+    paths = list((cluster.output_directory / "authority").iterdir())
+    contents = [path.read_bytes() for path in paths]
+    run_neurocut("credentials", cluster.output_directory, nothing_replaced=True)
+    run_neurocut("credentials", cluster.output_directory)
+    assert [path.read_bytes() for path in paths] == contents
+    cluster.copy_cluster_file()
+    cluster.start()
 
 
 def test_upgrade_step_excludes_a_host_that_format_2_replaced(format_2_replacement):
     cluster, old_machines = format_2_replacement
     move_to_new_authority(cluster)
+    # Only its certificates keep the machine out once it has a file of the present format.
+    [old_host] = old_machines.list_hosts()
+    old_file = old_machines.get_host_directory(old_host) / "cluster.toml"
+    old_file.write_text(old_file.read_text().replace("format_version = 2", "format_version = 3"))
     old_machines.start_nodes(*old_machines.nodes)
     for name in old_machines.nodes:
         old_machines.wait_for_log_line("TLS certificate is invalid", name)

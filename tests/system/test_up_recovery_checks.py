@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
-from harness.processes import get_error_output, wait_until
+from harness.processes import get_error_output, run_neurocut, wait_until
 from harness.workload import PAYMENT_MODEL, make_batch
 
 
@@ -177,8 +177,21 @@ def test_acceptance_with_the_id_of_another_restore_is_refused(start_cluster, tmp
     (tmp_path / "second/gateway-0").rename(nodes_directory / "gateway-0")
     error = get_start_error(cluster, accept_lost_commits=restored_ids[1], start_timeout=60)
     assert "cannot start" in error
-    assert f"--accept-lost-commits {restored_ids[0]}" in error
-    cluster.start(accept_lost_commits=restored_ids[0])
+    assert f"--accept-lost-commits {restored_ids[0]} --keep-history ID" in error
+    assert all(f"History {cluster_id}" in error for cluster_id in restored_ids)
+    cluster.start(accept_lost_commits=restored_ids[0], keep_history=restored_ids[0])
+
+
+def test_acceptance_is_refused_while_a_witness_is_unreadable(start_cluster):
+    cluster = start_cluster(servers=1)
+    cluster_id = get_cluster_id(cluster)
+    cluster.stop()
+    witness = cluster.directory / "nodes/gateway-0/witness"
+    witness.unlink()
+    witness.symlink_to(witness.name)  # Every access fails, also for root.
+    logs = read_gateway_logs(cluster)
+    assert "witness" in get_start_error(cluster, accept_lost_commits=cluster_id)
+    assert read_gateway_logs(cluster) == logs != [], "a gateway was started"
 
 
 @contextlib.contextmanager
@@ -193,6 +206,7 @@ def move_nodes_to_small_disk(cluster, tmp_path, megabytes):
     try:
         command = ["cp", "-aT", "--sparse=always", tmp_path / "volume", nodes_directory]
         subprocess.run(command, check=True)
+        run_neurocut("confirm-move", data_dir=cluster.directory)
         yield nodes_directory
     finally:
         cluster.stop()

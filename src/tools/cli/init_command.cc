@@ -38,7 +38,7 @@ struct ReplaceOptions {
 
 struct CredentialsOptions {
   std::string directory;
-  bool creates_authority = false;
+  cluster::CredentialsUpdate update;
 };
 
 void PrintControllerWarnings(const cluster::ClusterConfig& config) {
@@ -221,14 +221,21 @@ void AddCredentialsCommand(CLI::App& app) {
       .add_option("DIRECTORY", options->directory,
                   "The output of `neurocut init`, or DATA_DIR/cluster of `neurocut up --secure`")
       ->required();
-  command.add_flag("--new-authority", options->creates_authority,
-                   "First replace the authority, every certificate and every token");
+  CLI::Option* authority_flag =
+      command.add_flag("--new-authority", options->update.creates_authority,
+                       "First replace the authority, every certificate and every token");
+  command
+      .add_flag("--nothing-replaced", options->update.is_nothing_replaced,
+                "Upgrade a cluster file of format 1 or 2 without a new authority, because no "
+                "machine was ever replaced")
+      ->excludes(authority_flag);
   SetCommandAction(command, [options]() -> Status {
     ASSIGN_OR_RETURN(const auto lock, LockLocalCluster(options->directory));
-    RETURN_IF_ERROR(cluster::UpdateCredentials(options->directory, options->creates_authority));
+    RETURN_IF_ERROR(cluster::UpdateCredentials(options->directory, options->update));
     fmt::print("{}\nClients use {}/client.\n",
-               options->creates_authority
-                   ? "Stop all nodes, give each host its new credentials/, and start them."
+               options->update.creates_authority || options->update.is_nothing_replaced
+                   ? "Stop all nodes, give each host its new cluster.toml and credentials/, and "
+                     "start them."
                    : "Give each gateway's host its new credentials/, and restart the gateways.",
                options->directory);
     return OkStatus();

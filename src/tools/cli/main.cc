@@ -8,6 +8,7 @@
 #include "tools/cli/bench_command.h"
 #include "tools/cli/calibrate_command.h"
 #include "tools/cli/command.h"
+#include "tools/cli/confirm_move_command.h"
 #include "tools/cli/down_command.h"
 #include "tools/cli/draft_command.h"
 #include "tools/cli/export_command.h"
@@ -49,6 +50,7 @@ int main(int argc, char** argv) {
   neurocut::tools::AddReplaceCommand(app);
   neurocut::tools::AddCredentialsCommand(app);
   neurocut::tools::AddNodeCommand(app);
+  neurocut::tools::AddConfirmMoveCommand(app);
   neurocut::tools::AddBenchCommand(app);
   neurocut::tools::AddTrainCommand(app);
   neurocut::tools::AddScoreCommand(app);

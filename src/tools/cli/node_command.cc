@@ -26,20 +26,28 @@ void AddNodeCommand(CLI::App& app) {
                   "Threads (default: from the cluster file, else this node's share of the cores)")
       ->check(CLI::Range(1U, cluster::kMaxThreadCount));
   AddBareMajorityFlag(command, options->accept_bare_majority);
-  AddLostCommitsOption(command, options->accepted_cluster_id);
+  AddLostCommitsOptions(command, options->accepted_cluster_id, options->kept_cluster_id);
   SetCommandAction(command, [options] {
     std::signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit.
     return roles::RunNode(*options);
   });
 }
 
-void AddLostCommitsOption(CLI::App& command, std::string& cluster_id) {
-  command
-      .add_option("--accept-lost-commits", cluster_id,
-                  "Give up the commits that the controllers lack, and draw a new cluster id. The "
-                  "cluster does not start unless it has the given id")
-      ->type_name("CLUSTER_ID")
-      ->check([](const std::string& id) { return id.empty() ? "the cluster id is empty" : ""; });
+void AddLostCommitsOptions(CLI::App& command, std::string& accepted_cluster_id,
+                           std::string& kept_cluster_id) {
+  const auto add_id_option = [&](const std::string& name, std::string& cluster_id,
+                                 const std::string& description) {
+    return command.add_option(name, cluster_id, description)
+        ->type_name("CLUSTER_ID")
+        ->check([](const std::string& id) { return id.empty() ? "the cluster id is empty" : ""; });
+  };
+  CLI::Option* acceptance =
+      add_id_option("--accept-lost-commits", accepted_cluster_id,
+                    "Give up the commits that the controllers lack, and draw a new cluster id. The "
+                    "cluster does not start unless it has the given id");
+  add_id_option("--keep-history", kept_cluster_id,
+                "The history to keep, if the nodes report more than one")
+      ->needs(acceptance);
 }
 
 void AddBareMajorityFlag(CLI::App& command, bool& accept_bare_majority) {

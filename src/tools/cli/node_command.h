@@ -7,6 +7,7 @@ namespace neurocut::tools {
 
 void AddNodeCommand(CLI::App& app);
 void AddBareMajorityFlag(CLI::App& command, bool& accept_bare_majority);
-void AddLostCommitsOption(CLI::App& command, std::string& cluster_id);
+void AddLostCommitsOptions(CLI::App& command, std::string& accepted_cluster_id,
+                           std::string& kept_cluster_id);
 
 }  // namespace neurocut::tools

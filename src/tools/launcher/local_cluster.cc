@@ -233,6 +233,7 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
     RepairModel(paths.GetConfigDirectory() / cluster.config.model_path, paths.GetNodesDirectory());
     RETURN_IF_ERROR(CheckCompatibility(options, cluster));
     RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config));
+    if (options.accepted_cluster_id.empty()) RETURN_IF_ERROR(CheckDirectoryOrigins(cluster));
     ASSIGN_OR_RETURN(const auto placement, ChooseNewPlacement(options, cluster));
     if (placement) RETURN_IF_ERROR(ResizeCluster(options, *placement, export_cluster, cluster));
   }
@@ -244,7 +245,12 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
         paths.GetConfigDirectory(), [&](const fs::path& staging) {
           return WriteNewConfig(*options.model, *network, cluster.config, staging);
         }));
-  } else if (cluster.config != stored_config) {
+    return cluster;
+  }
+  // No machine of this cluster can have been replaced, so an earlier format is simply upgraded.
+  ASSIGN_OR_RETURN(const bool counts_replacements,
+                   cluster::CountsReplacements(paths.GetClusterFile()));
+  if (cluster.config != stored_config || !counts_replacements) {
     RETURN_IF_ERROR(cluster::WriteClusterFile(paths.GetClusterFile(), cluster.config));
   }
   return cluster;

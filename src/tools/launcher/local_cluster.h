@@ -35,7 +35,9 @@ struct LocalClusterOptions {
   std::optional<uint32_t> snapshot_budget_mb;
   std::optional<uint32_t> score_latency_target_ms;
   std::optional<std::string> trainer_mode;
-  std::string accepted_cluster_id;  // See ControllerOptions.
+  // See HistoryOptions.
+  std::string accepted_cluster_id;
+  std::string kept_cluster_id;
 };
 
 // Holds the data directory and the ports until it is destroyed.

@@ -19,7 +19,8 @@ Readiness SummarizeStatus(const nlohmann::json& status, uint32_t server_count) {
   const auto detail = status.at("detail").get<std::string>();
   return {.serves_scores = status.at("is_fresh").get<bool>(),
           .are_nodes_healthy = healthy_server_count == server_count && are_controllers_healthy,
-          .is_acceptance_refused = detail.starts_with(replication::kWrongAcceptedIdPrefix),
+          .is_acceptance_refused = detail.starts_with(replication::kWrongAcceptedIdPrefix) ||
+                                   detail.starts_with(replication::kWrongKeptIdPrefix),
           .detail = fmt::format("{} of {} servers are healthy; phase {}{}{}", healthy_server_count,
                                 server_count, status.at("phase").get<std::string>(),
                                 detail.empty() ? "" : ": ", detail)};

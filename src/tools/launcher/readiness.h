@@ -13,7 +13,7 @@ namespace neurocut::tools {
 struct Readiness {
   bool serves_scores = false;
   bool are_nodes_healthy = false;
-  bool is_acceptance_refused = false;  // A controller refuses the id in --accept-lost-commits.
+  bool is_acceptance_refused = false;  // A controller refuses an id in the acceptance's options.
   std::string detail;                  // What the cluster is waiting for.
 };
 

@@ -5,10 +5,13 @@
 #include "base/files.h"
 #include "base/replace_file.h"
 #include "cluster/files.h"
+#include "replication/directory_origins.h"
 #include "replication/history_guard.h"
 #include "replication/lineage.h"
+#include "replication/lost_commit_file.h"
 #include "replication/witness_file.h"
 #include "roles/data_directory.h"
+#include "roles/origin_file.h"
 #include "storage/log_files.h"
 #include "transport/posix_directory.h"
 
@@ -30,9 +33,25 @@ bool HasNodeData(const LocalCluster& cluster) {
   });
 }
 
+Status AppendWitnessLoss(runtime::Directory& directory, std::vector<wire::AcceptedLoss>& losses) {
+  ASSIGN_OR_RETURN(const wire::RecordId id, replication::WitnessFile::ReadRecordId(directory));
+  if (id.has_hash() || id.has_accepted_loss()) losses.push_back(id.accepted_loss());
+  return OkStatus();
+}
+
+Status AppendControllerLosses(runtime::Directory& directory,
+                              std::vector<wire::AcceptedLoss>& losses) {
+  ASSIGN_OR_RETURN(const storage::LogContents log, storage::LogFiles(directory).Open());
+  for (const wire::Record& record : log.records) losses.push_back(record.accepted_loss());
+  ASSIGN_OR_RETURN(const auto lost_commit, replication::ReadLostCommit(directory));
+  if (lost_commit) losses.push_back(lost_commit->record().accepted_loss());
+  return OkStatus();
+}
+
 // The accepted losses in the logs, and in the evidence that the controllers will hear. The first
-// one is empty, and stands for the id of the cluster file.
-std::vector<wire::AcceptedLoss> ReadAcceptedLosses(const LocalCluster& cluster) {
+// one is empty, and stands for the id of the cluster file. An unreadable file is an error, because
+// it may have the latest one.
+StatusOr<std::vector<wire::AcceptedLoss>> ReadAcceptedLosses(const LocalCluster& cluster) {
   std::vector<wire::AcceptedLoss> losses(1);
   for (const cluster::NodeConfig& node : cluster.config.nodes) {
     const bool is_controller = node.role == runtime::Role::kController;
@@ -40,22 +59,16 @@ std::vector<wire::AcceptedLoss> ReadAcceptedLosses(const LocalCluster& cluster) 
     if (is_controller) path /= roles::kLogDirectoryName;
     // Opening would create it, and a node refuses a log without an identity file.
     if (!PathExists(path)) continue;
-    const auto directory = transport::OpenPosixDirectory(path);
-    if (!directory.ok()) continue;  // Its node cannot start either.
-    if (!is_controller) {
-      const auto id = replication::WitnessFile::ReadRecordId(**directory);
-      if (id.ok() && (id->has_hash() || id->has_accepted_loss()))
-        losses.push_back(id->accepted_loss());
-      continue;
-    }
-    const auto log = storage::LogFiles(**directory).Open().value_or(storage::LogContents());
-    for (const wire::Record& record : log.records) losses.push_back(record.accepted_loss());
-    if (const auto lost_commit =
-            replication::HistoryGuard::ReadLostCommit(**directory).value_or(std::nullopt)) {
-      losses.push_back(lost_commit->record().accepted_loss());
-    }
+    ASSIGN_OR_RETURN(const auto directory, transport::OpenPosixDirectory(path));
+    const Status status = is_controller ? AppendControllerLosses(*directory, losses)
+                                        : AppendWitnessLoss(*directory, losses);
+    if (!status.ok()) return AddContext(status, path.string());
   }
   return losses;
+}
+
+const wire::AcceptedLoss& GetLatestLoss(const std::vector<wire::AcceptedLoss>& losses) {
+  return *std::ranges::max_element(losses, {}, &wire::AcceptedLoss::epoch);
 }
 
 }  // namespace
@@ -81,9 +94,11 @@ void RemoveAcceptanceMarker(const LocalCluster& cluster) {
 Status CheckNodesHaveData(const LocalCluster& cluster, const std::string& accepted_cluster_id) {
   if (PathExists(cluster.paths.GetConfigDirectory() / kFirstStartMarkerName)) return OkStatus();
   const fs::path marker = cluster.paths.GetNodesDirectory() / kAcceptanceMarkerName;
-  // The nodes of an unfinished acceptance have files, but none of them names a record.
-  if (HasNodeData(cluster) && (!PathExists(marker) || ReadAcceptedLosses(cluster).size() > 1)) {
-    return OkStatus();
+  if (HasNodeData(cluster)) {
+    if (!PathExists(marker)) return OkStatus();
+    // The nodes of an unfinished acceptance have files, but none of them names a record.
+    ASSIGN_OR_RETURN(const auto losses, ReadAcceptedLosses(cluster));
+    if (losses.size() > 1) return OkStatus();
   }
   if (accepted_cluster_id == cluster.config.cluster_id) {
     RETURN_IF_ERROR(transport::OpenPosixDirectory(marker.parent_path()).status());
@@ -97,12 +112,11 @@ Status CheckNodesHaveData(const LocalCluster& cluster, const std::string& accept
 
 Status CheckAcceptedId(const LocalCluster& cluster, const std::string& accepted_cluster_id) {
   if (accepted_cluster_id.empty()) return OkStatus();
-  const std::vector<wire::AcceptedLoss> losses = ReadAcceptedLosses(cluster);
+  ASSIGN_OR_RETURN(const auto losses, ReadAcceptedLosses(cluster));
   const auto get_id = [&](const wire::AcceptedLoss& loss) {
     return replication::GetPublicClusterId(cluster.config.cluster_id, loss);
   };
-  const wire::AcceptedLoss& latest =
-      *std::ranges::max_element(losses, {}, &wire::AcceptedLoss::epoch);
+  const wire::AcceptedLoss& latest = GetLatestLoss(losses);
   // The acceptances of two histories can have the same epoch.
   const bool is_latest = std::ranges::any_of(losses, [&](const wire::AcceptedLoss& loss) {
     return loss.epoch() == latest.epoch() && get_id(loss) == accepted_cluster_id;
@@ -110,6 +124,38 @@ Status CheckAcceptedId(const LocalCluster& cluster, const std::string& accepted_
   if (is_latest) return OkStatus();
   return absl::InvalidArgumentError(
       replication::DescribeWrongAcceptedId(accepted_cluster_id, get_id(latest)));
+}
+
+Status CheckDirectoryOrigins(const LocalCluster& cluster) {
+  std::vector<wire::DirectoryOrigin> origins;
+  for (const fs::path& directory : cluster.paths.ListControllerDirectories(cluster.config)) {
+    origins.push_back(roles::OriginFile::ReadOrigin(directory));
+  }
+  if (!replication::AreMostDirectoriesCopied(origins)) return OkStatus();
+  ASSIGN_OR_RETURN(const auto losses, ReadAcceptedLosses(cluster));
+  return absl::FailedPreconditionError(replication::DescribeCopiedDirectories(
+      replication::GetPublicClusterId(cluster.config.cluster_id, GetLatestLoss(losses))));
+}
+
+Status ConfirmMove(const fs::path& data_directory) {
+  const LocalPaths paths{data_directory};
+  const bool is_local_cluster = PathExists(paths.GetClusterFile());
+  if (!is_local_cluster && !PathExists(data_directory / roles::kIdentityFileName)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} is not the data directory of a node or of `neurocut up`",
+                     data_directory.string());
+  }
+  ASSIGN_OR_RETURN(const auto lock, roles::DirectoryLock::Acquire(data_directory));
+  std::vector<fs::path> directories = {data_directory};
+  if (is_local_cluster) {
+    ASSIGN_OR_RETURN(const auto config, cluster::ReadClusterFile(paths.GetClusterFile()));
+    directories = paths.ListControllerDirectories(config);
+  }
+  for (const fs::path& directory : directories) {
+    if (roles::OriginFile::ReadOrigin(directory) != wire::COPIED_DIRECTORY) continue;
+    RETURN_IF_ERROR(roles::OriginFile::WriteOrigin(directory));
+  }
+  return OkStatus();
 }
 
 std::string DescribeLackOfSpace(const LocalCluster& cluster) {

@@ -59,6 +59,17 @@ Status CheckFailingNodes(const LocalCluster& cluster, const std::vector<NodeId>&
   return OkStatus();
 }
 
+// Whether the controllers' stop in `detail` asks for another acceptance than that of `options`.
+// CheckAcceptedId misses an id that only etcd has, and does not compare histories.
+bool NeedsOtherIds(const LocalClusterOptions& options, const std::string& detail) {
+  const auto lacks_id = [&](std::string_view option, const std::string& cluster_id) {
+    return detail.contains(option) && (cluster_id.empty() || !detail.contains(cluster_id));
+  };
+  return !options.accepted_cluster_id.empty() &&
+         (lacks_id("--accept-lost-commits", options.accepted_cluster_id) ||
+          lacks_id("--keep-history", options.kept_cluster_id));
+}
+
 Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Supervisor& supervisor,
                       const FileDescriptor& ready_pipe) {
   ASSIGN_OR_RETURN(std::vector<Endpoint> all_gateways, ListGatewayEndpoints(cluster));
@@ -94,13 +105,10 @@ Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Sup
         return OkStatus();
       }
     }
-    // CheckAcceptedId misses an id that only etcd has, and admits the ids of two histories.
-    const std::string& accepted_id = options.cluster.accepted_cluster_id;
-    const bool needs_other_id = !accepted_id.empty() &&
-                                readiness.detail.contains("--accept-lost-commits") &&
-                                !readiness.detail.contains(accepted_id);
-    refusal_time = readiness.is_acceptance_refused || needs_other_id ? std::min(refusal_time, now)
-                                                                     : kDistantFuture;
+    refusal_time =
+        readiness.is_acceptance_refused || NeedsOtherIds(options.cluster, readiness.detail)
+            ? std::min(refusal_time, now)
+            : kDistantFuture;
     if (refusal_time < now - kAcceptanceRefusalTimeout) {
       return MakeError(StatusCode::kInvalidArgument, "the cluster cannot start: {}",
                        readiness.detail);
@@ -150,6 +158,9 @@ std::vector<std::string> ListNodeArguments(const UpOptions& options) {
   if (options.accept_bare_majority) arguments.emplace_back("--accept-bare-majority");
   if (!options.cluster.accepted_cluster_id.empty()) {
     arguments.push_back("--accept-lost-commits=" + options.cluster.accepted_cluster_id);
+    if (!options.cluster.kept_cluster_id.empty()) {
+      arguments.push_back("--keep-history=" + options.cluster.kept_cluster_id);
+    }
   }
   return arguments;
 }

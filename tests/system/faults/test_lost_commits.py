@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from harness.fault_cluster import FaultCluster
-from harness.processes import wait_until
+from harness.processes import run_neurocut, wait_until
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 from neurocut import Client, ClusterChangedWarning, NeurocutError
 from test_controller_recovery import inject_into_calls
@@ -109,6 +109,7 @@ def test_newest_disks_return_after_old_ones_announced_a_later_epoch(
         for name, copy_directory in copies.items():
             cluster.get_data_directory(name).rename(tmp_path / name)
             copy_directory.rename(cluster.get_data_directory(name))
+        hide_copies(*map(cluster.get_data_directory, copies))
         cluster.start_nodes(*copies)
         cluster.wait_for_log_line("coordinating epoch 100")
     wait_for_loss_message(cluster)
@@ -128,6 +129,12 @@ def restore_controllers(cluster, copies):
         cluster.restore_disk(name, copy_directory)
 
 
+def hide_copies(*data_directories):
+    """Leaves no evidence of a restore, like one from a block-level snapshot."""
+    for directory in data_directories:
+        run_neurocut("confirm-move", data_dir=directory)
+
+
 def wait_for_loss_message(cluster):
     def get_loss_message():
         detail = cluster.get_gateway().fetch_json("/v1/status")["detail"]
@@ -136,12 +143,12 @@ def wait_for_loss_message(cluster):
     return wait_until(get_loss_message, "the status reports the loss")
 
 
-def accept_loss(cluster, names=None):
+def accept_loss(cluster, names=None, kept_id=None):
     """Follows steps 1 and 2 of "To accept the loss" in docs/operations.md."""
     old_id = re.search(r"--accept-lost-commits (\w+)", wait_for_loss_message(cluster))[1]
     names = names or cluster.list_names("controller")
     cluster.kill_nodes(*names)
-    cluster.controller_options["accept_lost_commits"] = old_id
+    cluster.controller_options |= {"accept_lost_commits": old_id, "keep_history": kept_id}
     cluster.start_nodes(*names)
     wait_for_new_id(cluster, old_id)
 
@@ -329,6 +336,7 @@ def test_forgotten_option_accepts_no_second_loss_and_the_runbook_does(create_sce
 
     cluster.stop()
     cluster.controller_options["accept_lost_commits"] = first_id
+    cluster.controller_options["keep_history"] = cluster.read_config()["cluster_id"]
     cluster.start_nodes(*copies)
     wait_until(
         lambda: "the stop ends" in cluster.get_log_file("controller-0").read_text(),
@@ -407,9 +415,9 @@ def test_controller_returns_with_lost_commits_after_the_cluster_went_on(
     check_acceptance_keeps_the_present_history(cluster)
 
 
-def check_acceptance_keeps_the_present_history(cluster):
+def check_acceptance_keeps_the_present_history(cluster, kept_id=None):
     """controller-0 has the lost history, and the present one has the batches 0 and 7."""
-    accept_loss(cluster)
+    accept_loss(cluster, kept_id=kept_id)
     cluster.wait_for_log_line("start it with an empty one", "controller-0")
     cluster.kill_nodes("controller-0")
     cluster.wipe_disk("controller-0")
@@ -433,6 +441,7 @@ def test_acceptance_in_a_lost_history_does_not_halt_the_present_majority(
     for name in cluster.nodes.keys() - copies.keys():
         cluster.wipe_disk(name)
     restore_controllers(cluster, copies)
+    hide_copies(*map(cluster.get_data_directory, copies))
     cluster.controller_options.clear()
     cluster.start_nodes(*cluster.nodes)
     cluster.get_gateway().train_batch(make_batch(7, ROWS_PER_BATCH))
@@ -444,19 +453,33 @@ def test_acceptance_in_a_lost_history_does_not_halt_the_present_majority(
     cluster.start_nodes(*names)
     for name in ("controller-1", "controller-2"):
         cluster.wait_for_log_line("it follows the acceptance of cluster id", name)
-    check_acceptance_keeps_the_present_history(cluster)
+    check_acceptance_keeps_the_present_history(cluster, cluster.read_config()["cluster_id"])
 
 
-class LostHistoryKeptError(Exception):
-    pass
+def choose_history(cluster, names, kept_id):
+    """The controllers `names` lack the history `kept_id`, which controller-2 has."""
+    cluster.kill_nodes(*names)
+    cluster.controller_options["accept_lost_commits"] = kept_id
+    cluster.start_nodes(*names)
+    for name in names:
+        wait_until(
+            lambda name=name: "etcd: voting" in cluster.get_log_file(name).read_text(),
+            f"{name} can write to etcd",
+        )
+    wait_until(
+        lambda: "is in the log of controller-2" in wait_for_loss_message(cluster),
+        "the status names the other history's controller",
+    )
+    message = wait_for_loss_message(cluster)
+    assert f"History {cluster.read_config()['cluster_id']} is in the log" in message
+    assert f"History {kept_id} began" in message
+    cluster.kill_nodes(*names)
+    cluster.controller_options["keep_history"] = kept_id
+    for name in names:
+        cluster.launch_node(name)
 
 
-NEEDS_SERVER_REPORTS = pytest.mark.xfail(
-    strict=True, raises=LostHistoryKeptError, reason="a copied head counts like a controller's own"
-)
-
-
-@pytest.mark.parametrize("has_servers", [True, pytest.param(False, marks=NEEDS_SERVER_REPORTS)])
+@pytest.mark.parametrize("has_servers", [True, False])
 def test_empty_controller_does_not_complete_a_majority_for_a_lost_history(
     create_scenario, has_servers
 ):
@@ -464,11 +487,12 @@ def test_empty_controller_does_not_complete_a_majority_for_a_lost_history(
     cluster.start_nodes("controller-1", "controller-2")
     accept_loss(cluster, ["controller-1", "controller-2"])
     cluster.get_gateway().train_batch(make_batch(7, ROWS_PER_BATCH))
+    present_id = get_cluster_id(cluster)
     cluster.kill_nodes("controller-1", "controller-2")
     if not has_servers:
         cluster.kill_nodes(*cluster.list_names("server"))
     cluster.wipe_disk("controller-1")
-    del cluster.controller_options["accept_lost_commits"]
+    cluster.controller_options = {"accept_bare_majority": True}
     lost_names = ["controller-0", "controller-1"]
     cluster.start_nodes(*lost_names)
     wait_for_loss_message(cluster)
@@ -476,15 +500,15 @@ def test_empty_controller_does_not_complete_a_majority_for_a_lost_history(
     cluster.start_nodes("controller-2")
     if not has_servers:
         wait_for_new_generation(cluster, "controller-2")
-        accept_loss(cluster, lost_names)
+        choose_history(cluster, lost_names, present_id)
     cluster.wait_for_log_line("start it with an empty one")
-    if cluster.count_log_lines("start it with an empty one", "controller-2"):
-        raise LostHistoryKeptError
+    assert not cluster.count_log_lines("start it with an empty one", "controller-2")
     for name in lost_names:
         cluster.wait_for_log_line("start it with an empty one", name)
         cluster.kill_nodes(name)
         cluster.wipe_disk(name)
-    cluster.start_nodes(*lost_names)
+    cluster.controller_options = {"accept_bare_majority": True}
+    cluster.start_nodes(*lost_names, *([] if has_servers else cluster.list_names("server")))
     cluster.wait_until_healthy()
     with open_client(cluster) as client:
         assert client.get_applied_sequences("ledger") == [range(1), range(7, 8)]
@@ -549,6 +573,7 @@ def test_seeded_acceptance_without_a_record_does_not_halt_the_present_majority(c
     for name in cluster.list_names("gateway"):
         cluster.wipe_disk(name)
     restore_controllers(cluster, copies)
+    hide_copies(*map(cluster.get_data_directory, copies))
     cluster.start()
     train_batches(cluster, 3)
     expected_state = cluster.get_gateway().get_model_state()
@@ -572,7 +597,7 @@ def test_commits_that_return_in_a_cold_start_after_an_acceptance_halt_no_control
     cluster.start_nodes(*(cluster.nodes.keys() - {"controller-2"}))
     wait_for_loss_message(cluster)
     cluster.start_nodes("controller-2")
-    accept_loss(cluster)
+    accept_loss(cluster, kept_id=cluster.read_config()["cluster_id"])
     cluster.wait_until_healthy()
     assert cluster.get_gateway().get_status()["applied_rows"] == 4 * ROWS_PER_BATCH
 
@@ -595,6 +620,7 @@ def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_pa
         cluster.stop()
         shutil.rmtree(cluster.directory)
         (tmp_path / "old").rename(cluster.directory)
+        hide_copies(cluster.directory)
         cluster.start()
         # The first round is before the version's number is reused, and the second after.
         for _ in range(2):
@@ -622,29 +648,6 @@ def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_pa
     assert get_cluster_id(cluster) == new_id
 
 
-class UnnoticedLossError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=UnnoticedLossError, reason="no node has evidence of a loss")
-def test_client_without_a_commit_token_notices_a_restored_directory(start_cluster, tmp_path):
-    cluster = start_cluster(servers=1)
-    cluster_id = get_cluster_id(cluster)
-    cluster.stop()
-    subprocess.run(["cp", "-a", "--sparse=always", cluster.directory, tmp_path / "old"], check=True)
-    cluster.start()
-    cluster.get_gateway().train_batch(make_batch(0, ROWS_PER_BATCH))
-    cluster.stop()
-    shutil.rmtree(cluster.directory)
-    (tmp_path / "old").rename(cluster.directory)
-    cluster.start()
-    gateway = cluster.get_gateway()
-    response = gateway.send_until_decided("/v1/score", {"transactions": PROBE_ROWS})
-    assert gateway.get_status()["applied_rows"] == 0
-    if response.status_code == 200 and get_cluster_id(cluster) == cluster_id:
-        raise UnnoticedLossError(response)
-
-
 def test_client_notices_the_loss_after_many_elections(start_cluster, tmp_path):
     cluster = start_cluster(servers=1)
     with Client(cluster.list_urls()) as client, Client(cluster.list_urls()) as idle_client:
@@ -657,6 +660,7 @@ def test_client_notices_the_loss_after_many_elections(start_cluster, tmp_path):
         cluster.stop()
         shutil.rmtree(cluster.directory)
         (tmp_path / "old").rename(cluster.directory)
+        hide_copies(cluster.directory)
         cluster.start()
         wait_until(
             lambda: cluster.get_gateway().get_status()["version"] > seen_version,

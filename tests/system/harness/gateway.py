@@ -4,7 +4,7 @@ import functools
 import http.client
 import json
 import ssl
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -23,6 +23,7 @@ def load_tls_context(ca_text):
 class Response:
     status_code: int
     text: str
+    cluster_id: str | None = field(default=None, compare=False)
 
     @property
     def body(self):
@@ -54,7 +55,8 @@ class Gateway:
         try:
             connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()
-            return Response(response.status, response.read().decode())
+            cluster_id = response.getheader("Neurocut-Cluster-Id")
+            return Response(response.status, response.read().decode(), cluster_id)
         finally:
             connection.close()
 
