@@ -20,6 +20,9 @@ Status MakeTimeoutError(const wire::ExportRequest& request) {
     return MakeError(StatusCode::kUnavailable, "controller {} did not send its log in time",
                      request.log_read().controller_index());
   }
+  if (request.action() == wire::ExportRequest::CHECK_SCRUB) {
+    return absl::UnavailableError("no coordinator said whether the exported version is scrubbed");
+  }
   return absl::UnavailableError("no majority of controllers answered in time");
 }
 
@@ -43,6 +46,7 @@ void ExportRelay::Export(wire::ExportRequest request,
         absl::InvalidArgumentError("the export's action, partition or controller is out of range"));
   }
   const bool reads_log = request.action() == wire::ExportRequest::READ_LOG;
+  const bool checks_scrub = request.action() == wire::ExportRequest::CHECK_SCRUB;
   if (!reads_log && sessions_.size() >= kMaxSessionCount &&
       !sessions_.contains(request.export_id())) {
     return on_reply(MakeError(StatusCode::kResourceExhausted,
@@ -55,7 +59,7 @@ void ExportRelay::Export(wire::ExportRequest request,
     call.candidates = topology.ListControllers();
   } else if (reads_log) {
     call.candidates = {topology.GetController(request.log_read().controller_index())};
-  } else if (request.action() == wire::ExportRequest::READ_LEDGER_PAGE) {
+  } else if (request.action() == wire::ExportRequest::READ_LEDGER_PAGE || checks_scrub) {
     ExtendSession(request.export_id());
     call.candidates = topology.ListControllers();
   } else {
@@ -66,6 +70,10 @@ void ExportRelay::Export(wire::ExportRequest request,
   }
   std::ranges::stable_partition(call.candidates,
                                 [this](NodeId node) { return !failed_nodes_.contains(node); });
+  if (const auto& record = versions_.snapshot().record; checks_scrub && record) {
+    std::ranges::stable_partition(
+        call.candidates, [&](NodeId node) { return node == NodeId(record->coordinator()); });
+  }
   call.request = std::move(request);
   call.on_reply = std::move(on_reply);
   // The reader of a log has other controllers to try.
@@ -128,7 +136,9 @@ TimePoint ExportRelay::SendCallIfDue(Call& call) {
     if (call.send_time != kDistantPast) failed_nodes_.insert(call.candidates.back());
     *call.request.mutable_seen_version() = replication::MakeVersionId(versions_.seen_record_id());
     wire::Envelope message;
-    *message.mutable_export_request() = call.request;
+    const bool checks_scrub = call.request.action() == wire::ExportRequest::CHECK_SCRUB;
+    *(checks_scrub ? message.mutable_scrub_query() : message.mutable_export_request()) =
+        call.request;
     environment_.Send(call.candidates.front(), message);
     std::ranges::rotate(call.candidates, call.candidates.begin() + 1);
     call.send_time = now + environment_.tuning().ping_timeout;

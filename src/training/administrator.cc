@@ -101,7 +101,6 @@ void Administrator::FillDesiredState(NodeId server, wire::DesiredState& desired_
       *desired_state.mutable_storage()->add_recent_snapshots() = state;
     }
   }
-  desired_state.mutable_scrub()->set_awaited_scrub_version(awaited_scrub_version_);
   desired_state.mutable_sync()->set_last_rollback_version(state_->last_rollback_version());
   copies_.FillDesiredState(server, desired_state);
   if (rollback_) rollback_->FillDesiredState(server, desired_state);
@@ -175,12 +174,9 @@ StatusOr<wire::Record> Administrator::FindRollbackSnapshot(uint64_t version) con
                    GetMessage(index.status()), initial_version.value());
 }
 
-const wire::StateId* Administrator::FindUnscrubbedSnapshot(const wire::Record& head) const {
-  if (state_->snapshots().empty()) return nullptr;
-  const wire::StateId& state = state_->snapshots().rbegin()->record().state();
-  const bool is_scrubbed = state.version() <= head.previous_checkpoint().version() ||
-                           parts_.checkpoints.PrecedesUnverifiedSteps(state);
-  return is_scrubbed ? nullptr : &state;
+bool Administrator::AwaitSnapshotScrub(const wire::Record& head) {
+  return state_->snapshots().empty() ||
+         parts_.checkpoints.AwaitScrub(state_->snapshots().rbegin()->record().state(), head);
 }
 
 StatusOr<wire::Record> Administrator::CheckRollback(const Request& request,
@@ -266,10 +262,9 @@ bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record&
   if (!snapshot.ok() || snapshot->state() == head.state()) return true;
   if (!inventory_.ListUnderReplicated(snapshot->state()).empty()) {
     entry.pending_reason = RollbackDriver::kTooFewCopiesReason;
-  } else if (const wire::StateId* state = FindUnscrubbedSnapshot(head)) {
+  } else if (!AwaitSnapshotScrub(head)) {
     entry.pending_reason =
         "it waits for every server to scrub the memory that computed the newest snapshot";
-    awaited_scrub_version_ = state->version();
   } else if (HaveServersReported()) {
     rollback_.emplace(parts_.environment, parts_.replicas, parts_.reports, parts_.recovery,
                       entry.request, *std::move(snapshot), allocate_attempt_id());

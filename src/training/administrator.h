@@ -76,9 +76,9 @@ class Administrator {
   // Among the listed and the expired ones.
   const wire::AdminAction* FindCommittedAction(const std::string& request_id) const;
   StatusOr<wire::Record> FindRollbackSnapshot(uint64_t version) const;
-  // The newest snapshot if a scrub may still show that it has wrong gradients, or nullptr. No
+  // Returns false while a scrub may still show that the newest snapshot has wrong gradients. No
   // replay crosses a rollback, so that could not be shown after one.
-  const wire::StateId* FindUnscrubbedSnapshot(const wire::Record& head) const;
+  bool AwaitSnapshotScrub(const wire::Record& head);
   // Fails if the rollback must be refused before it starts.
   StatusOr<wire::Record> CheckRollback(const wire::AdminRequest& request,
                                        const wire::Record& head) const;
@@ -100,7 +100,6 @@ class Administrator {
   std::optional<wire::AdminState> state_;  // At the coordinator's head.
   std::optional<RollbackDriver> rollback_;
   bool was_snapshot_due_at_takeover_ = false;
-  uint64_t awaited_scrub_version_ = 0;  // See DesiredState. It stays set after the wait.
 };
 
 }  // namespace neurocut::training

@@ -135,6 +135,18 @@ bool CheckpointPlanner::PrecedesUnverifiedSteps(const wire::StateId& state) cons
   return true;
 }
 
+bool CheckpointPlanner::AwaitScrub(const wire::StateId& state, const wire::Record& head) {
+  if (state.version() <= head.previous_checkpoint().version()) return true;
+  // A later coordinator may have verified a server's steps, and committed a correction.
+  for (NodeId server; server.value() < contact_times_.size(); server = server.GetNext()) {
+    const wire::ServerStatus* status = replicas_.FindStatus(server);
+    if (status != nullptr && status->seen_record().version() > head.version()) return false;
+  }
+  if (PrecedesUnverifiedSteps(state)) return true;
+  awaited_scrub_version_ = std::max(awaited_scrub_version_, state.version());
+  return false;
+}
+
 bool CheckpointPlanner::IsScrubbed(const wire::Checkpoint& checkpoint) const {
   return IsHeldInEveryGroup(checkpoint, /*requires_scrub=*/true) &&
          PrecedesUnverifiedSteps(checkpoint.state());
@@ -294,6 +306,7 @@ bool CheckpointPlanner::IsTargetFileReplicated(NodeId writer) const {
 
 void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
                                          wire::DesiredState& desired_state) const {
+  desired_state.mutable_scrub()->set_awaited_scrub_version(awaited_scrub_version_);
   if (!IsWriter(server)) return;
   const bool has_target = target_ && !is_recovering;
   if (has_target) *desired_state.mutable_storage()->mutable_checkpoint_target() = target_->state();

@@ -46,6 +46,9 @@ class CheckpointPlanner {
   // Whether no server can still find that a step up to `state` has read its corrupt memory.
   // A server that is out of contact is awaited for a limited time, since the log grows meanwhile.
   bool PrecedesUnverifiedSteps(const wire::StateId& state) const;
+  // Whether `state` is no later than the fallback of `head`, or PrecedesUnverifiedSteps. If not,
+  // the servers scrub without pacing until they have covered it.
+  bool AwaitScrub(const wire::StateId& state, const wire::Record& head);
   // Forgets the checkpoints that the newest record does not name.
   void Reset();
 
@@ -88,7 +91,8 @@ class CheckpointPlanner {
   std::optional<wire::Checkpoint> fallback_candidate_;
   // State versions. The target before target_ is the parent of its increments.
   uint64_t previous_target_version_ = 0;
-  uint64_t committing_version_ = 0;  // Of the last checkpoint that FillRecord entered.
+  uint64_t committing_version_ = 0;     // Of the last checkpoint that FillRecord entered.
+  uint64_t awaited_scrub_version_ = 0;  // See ScrubPlan. It stays set after the wait.
   std::optional<wire::Checkpoint> target_;
   TimePoint target_time_;
   Version requested_version_;

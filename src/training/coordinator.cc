@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "training/scrub_query.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -67,6 +69,10 @@ void Coordinator::HandleMessage(NodeId sender, wire::Envelope& message) {
     report_queries_.HandleProbeReply(sender, message.process_probe_reply());
   } else if (message.has_admin_query()) {
     if (head != nullptr) admin_.requests().Submit(sender, message.admin_query(), head_version);
+  } else if (message.has_scrub_query()) {
+    if (head == nullptr) return;
+    environment_.Send(sender,
+                      AnswerScrubQuery(message.scrub_query(), *head, recovery_, checkpoints_));
   } else {
     attempts_.HandleMessage(sender, message);
   }

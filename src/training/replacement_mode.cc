@@ -28,6 +28,7 @@ void ReplacementMode::CommitReplacement() {
   parts_.step.ReturnBatches();  // Their rejections refer to the state that is replaced.
   parts_.checkpoints.Reset();
   wire::Record record = parts_.committer.MakeAttemptRecord(attempt);
+  record.set_last_replacement_version(record.version());
   if (parts_.admin.FindReadyRollback() == nullptr) {
     parts_.recovery.FillCorrection(*parts_.admin.state(), record);
   } else if (Status status = parts_.admin.FillRollbackRecord(attempt.result().digest, record);

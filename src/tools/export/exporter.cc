@@ -17,6 +17,7 @@
 #include "runtime/training_rates.h"
 #include "tools/client/blocking_client.h"
 #include "tools/export/backlog_throttle.h"
+#include "tools/export/scrub_wait.h"
 #include "wire/export.pb.h"
 
 namespace neurocut::tools {
@@ -26,6 +27,7 @@ constexpr std::string_view kPath = "/v1/export";
 constexpr uint64_t kMaxChunksInFlight = 2;  // For each thread.
 constexpr uint64_t kChunksPerPart = 256;    // At most 48 MiB.
 constexpr uint64_t kCountsOnlyChunkIndex = UINT64_MAX;
+constexpr int kMaxStartCount = 5;
 
 // The chunks [begin, end) of a partition, which become one part. They arrive sorted.
 struct ChunkRange {
@@ -264,12 +266,28 @@ StatusOr<wire::ExportReply> StartExport(std::vector<Endpoint>& endpoints) {
   }
 }
 
+// Starts an export of a version that no step with corrupt memory has entered.
+StatusOr<wire::ExportReply> StartScrubbedExport(std::vector<Endpoint>& endpoints) {
+  for (int start_count = 0; start_count < kMaxStartCount; ++start_count) {
+    ASSIGN_OR_RETURN(wire::ExportReply start, StartExport(endpoints));
+    BlockingClient client(endpoints, {.retry_timeout = 30s});
+    const StatusOr<bool> is_scrubbed = WaitForScrub(client, start);
+    if (is_scrubbed.value_or(false)) return start;
+    ReleaseLease(endpoints, start.export_id());
+    RETURN_IF_ERROR(is_scrubbed.status());
+  }
+  return MakeError(StatusCode::kUnavailable,
+                   "{} times in a row, a rollback or the correction of a memory error replaced the "
+                   "exported version before its scrub; export again",
+                   kMaxStartCount);
+}
+
 }  // namespace
 
 StatusOr<model::ModelFile> WriteExport(std::vector<Endpoint> endpoints,
                                        const std::filesystem::path& directory,
                                        ExportLimits limits) {
-  ASSIGN_OR_RETURN(wire::ExportReply start, StartExport(endpoints));
+  ASSIGN_OR_RETURN(wire::ExportReply start, StartScrubbedExport(endpoints));
   absl::Cleanup release_lease = [&] { ReleaseLease(endpoints, start.export_id()); };
   wire::AppliedBatchTableSnapshot table;
   if (!table.ParseFromString(start.applied_batch_table())) return MakeMalformedReplyError();

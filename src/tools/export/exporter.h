@@ -20,8 +20,8 @@ StatusOr<model::ModelFile> WriteExport(std::vector<Endpoint> endpoints,
                                        const std::filesystem::path& directory, ExportLimits limits);
 
 // Creates the network directory `directory`, which must be absent or empty, completely or not at
-// all. Its version includes every batch that was acknowledged before the call. Blocks, and returns
-// the content of model.toml.
+// all. Its version includes every batch that was acknowledged before the call, and the servers have
+// scrubbed the memory that computed it. Blocks, and returns the content of model.toml.
 StatusOr<model::ModelFile> ExportNetwork(const std::vector<Endpoint>& endpoints,
                                          const std::filesystem::path& directory,
                                          ExportLimits limits = {});
