@@ -14,11 +14,22 @@ Found by a model testing the operator's runbooks, as two regressions of [a fix](
 - **Tests.** `test_empty_controller_does_not_complete_a_majority_for_a_lost_history` and `HaltsForOneControllersAcceptedLossOnceMostOtherNodesReportIt`.
 - **Cost.** If one controller and most other nodes return with an acceptance of a lost history, the other controllers exit.
 
-## Still open
+## Without the servers' reports
 
-If half of the servers and gateways are down or empty too, the copied head still completes a majority, and an acceptance keeps the lost history.
-The controllers then have the same evidence as in the earlier bug. `test_empty_controller_does_not_complete_a_majority_for_a_lost_history[False]` shows it.
+If half of the servers and gateways were down or empty too, the copied head still completed a majority, and an acceptance kept the lost history. The controllers then
+have the same evidence as in the earlier bug, where the majority was right. So no count can decide, and the code no longer tries.
 
-A returning controller with a stored stop that reaches the gateways, but no other controller, still does not exit. Until it is stopped or a link works,
-gateways refuse requests after each of its replies: 14 of 110 scores in one run. `KnownIssueOneControllersStopOverridesTheMajority` shows the cause.
-Ignoring a minority's stop was rejected on paper, because the reply does not tell an outdated stop from one that has yet to spread.
+- **Fix.** While any node reports an acceptance that a log lacks, the stop lists both histories, with their versions and the controllers that have them.
+  An acceptance then needs `--keep-history`. Controllers of another history exit, and write nothing.
+- **Two restores of one backup** have acceptances of one epoch. The id that the option had to name was that of the first report, so it depended on the start order.
+  Now either id is valid, and the kept history is explicit.
+- **Stale reports.** "Most other nodes" counted every report since the controller's start, also of nodes that had been down for long. It now counts only nodes that are reporting.
+- **Rejected on paper.** Asking only if the log reaches the acceptance's first version: a lost history can be shorter than that.
+- **Cost.** A second restore from before an acceptance needs the option too, although its log may be a mere prefix.
+- **Limit.** An acceptance with a lower epoch than the log's own is taken for its ancestor, because records carry only the latest id.
+
+## One controller's stop
+
+A returning controller with a stored stop that reached the gateways, but no other controller, got requests refused after each of its replies: 14 of 110 scores in one run.
+Ignoring a minority's stop was first rejected, because a reply does not tell an outdated stop from one that has yet to spread. That does not matter: a real stop spreads with
+the next heartbeat, and until then the majority's replies already ended the refusal. A gateway now refuses only if no majority answers its reads.

@@ -26,8 +26,7 @@ no way to say what it had seen, beyond a version number that empty steps soon re
 
 A resize with `up` starts an empty log, so it writes the public id into the cluster file. A test of the fix found [five more bugs](bug-leftover-option-accepts-second-loss.md).
 
-**Not covered.** A client that sends no token cannot notice that every directory was put back: the nodes are then in the state that they would have if the lost commits had never happened.
-`test_client_without_a_commit_token_notices_a_restored_directory` is its expected failure.
+**Not covered.** A client that sent no token could not notice that every directory was put back. [Birth times](bug-restored-directory-reuses-versions.md) later fixed that.
 [gRPC](bug-grpc-has-no-commit-token.md) and [older tokens](bug-old-commit-token-unchecked.md) were fixed later.
 
 **Tests.** `test_lost_commits.py`, whose eight new cases fail on d6211c7, and which follows the runbook. `witness_file_test.cc` and `commit_token_test.cc` have parts.

@@ -16,12 +16,19 @@ and `late-controller-of-lost-branch-joins`.
 - **Cost.** A controller that has missed 16 elections rejoins one exchange of heartbeats later. After 10,000 it is refused, logs the cause,
   and needs an empty disk. Heartbeats have a new field.
 
+## Histories that are too old to compare
+
+Two cases still counted as the same history: an epoch that an earlier release had dropped, and the report of a server or gateway that had missed 10,000 elections.
+The evidence equals that of a case without a fork, and a stop would let any old disk stop a healthy cluster. Refusing only that node costs nothing that its peers lack.
+
+- Such a controller is ignored, like one that has missed 10,000 elections. A server or gateway exits with the cause. Both need an empty directory.
+- Only a server's newest record counts. Checking its checkpoints too was rejected on paper: every server that holds a manual snapshot would be refused 10,000 elections later.
+- A gateway compares 16 epochs, which suffices only if a controller has checked its record first. Two paths replaced that record unchecked: a commit notice, and the reply of a
+  controller whose table was still catching up. Both now wait.
+- Two heads of `69dee94`, which has no lineages, still count as one history unless the logs overlap. Refusing them would refuse its upgrade.
+
 ## Still open
 
-In each case, the nodes have the same evidence as in a case without a fork. The alternatives were rejected on paper.
-
-| Case | Why it stays | Test |
-|---|---|---|
-| Epochs that an earlier release has dropped count as the same history. | Their ids are on no disk. Refusing them would also refuse every lagging controller of the same history. | `KnownIssueLostHeadPassesIfAnEarlierReleaseDroppedItsEpoch` |
-| So does the report of a server or gateway that has missed 10,000 elections. | The full lineage is bounded. A stop would let any node with an old disk stop a cluster that has lost nothing. | `KnownIssueLostReportPassesAfterTheFullLineageDropsItsEpoch` |
-| A lost history that is 16 elections ahead seeds etcd, neither history has a later acceptance than the other, and no controller of the lost one has sent a heartbeat since the others started. They wait, with their logs intact, until one does. [Emptying its disks](bug-remedy-leaves-incomparable-register.md) leads here too. | Their disks may only be old, and then restoring the register would fork the history. | `KnownIssueMajorityWaitsForTheControllerThatSeededTheRegister` |
+A lost history that is 16 elections ahead seeds etcd, neither history has a later acceptance than the other, and no controller of the lost one has sent a heartbeat since the others
+started. They wait, with their logs intact, until one does. [Emptying its disks](bug-remedy-leaves-incomparable-register.md) leads here too. Their disks may only be old, and then restoring
+the register would fork the history. `KnownIssueMajorityWaitsForTheControllerThatSeededTheRegister` shows it.

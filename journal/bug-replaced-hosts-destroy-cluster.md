@@ -44,10 +44,12 @@ hosts replaced before the upgrade and after it; the old hosts then ran, and no r
 - Format 3 of the cluster file, and about one byte for each node in every handshake. The time was not measured.
 - `replace` needs the old host's certificates in the deployment directory, and refuses without them.
 - A controller needs disk space for `revoked.crl` at its first start and after a replacement, and exits with the error without it.
-- Machines that an earlier release replaced have no count. The upgrade step is a new authority. Without it, such a machine is accepted once it runs the new release
-  too: `test_host_that_format_2_replaced_is_refused` is an expected failure. Comparing the hosts of nodes without a count in the handshake was tried, and reverted. That test then passed, but
+- Machines that an earlier release replaced have no count, so only a new authority excludes them. Comparing the hosts of nodes without a count in the handshake was tried, and reverted:
   a cluster whose nodes reach each other through proxies no longer started (`test_lost_reply_to_a_commit_write`), because each has other addresses in its file.
   And where the new machine took the old one's address or name, both have the same files and keys, so no check can tell them apart.
+  The new authority was at first an optional upgrade step, which left such a machine accepted. Now no node starts with a secured cluster file of format 1 or 2, which the old machine
+  still has, and `credentials` upgrades the file only with `--new-authority` or `--nothing-replaced`. Rotating without being asked was rejected: the same command rotates one token,
+  and would have locked out every client. `up` upgrades its file by itself, because it has no machines to replace.
 - If every host is replaced at once, the old machines know no current address. They cannot reach the cluster, and nothing can tell them to stop.
   A new authority keeps clients from them.
 - Two diverging copies of the deployment directory can issue one count twice.

@@ -8,4 +8,4 @@ Also `stop-names-id-of-given-up-history`. Found by a model testing the runbooks 
 - **Fix.** Between diverged histories with different acceptances, the one that most servers and gateways report is kept, whatever the epochs.
 - **Test.** `test_controller_of_an_earlier_restore_of_the_same_backup_exits`. Two controllers now exit in the first script, so its rerun follows the runbook's `--accept-bare-majority`.
 - **Cost.** If most servers and gateways return with the earlier restore, together with one controller, the other controllers exit. Their disks stay intact.
-- **Limit.** Without those reports, the [open case of the empty controller](bug-empty-controller-completes-lost-majority.md) applies.
+- **Limit.** Without those reports, the operator [chooses the history](bug-empty-controller-completes-lost-majority.md).
