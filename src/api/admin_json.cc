@@ -236,6 +236,11 @@ StatusOr<runtime::AdminCall> ParseAdminRequest(std::string& body) {
   if (request.is_final() && !request.producer_id().empty()) {
     return MakeError(kInvalid, "a final pause takes no producer_id");
   }
+  if (std::ranges::count(keys, "seen_version") == 0) {
+    return MakeError(kInvalid,
+                     "seen_version is missing; set it to the version of GET /v1/status, read just "
+                     "before each send, so that a delayed request cannot take effect");
+  }
   return call;
 }
 

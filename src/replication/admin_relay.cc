@@ -40,11 +40,6 @@ void AdminRelay::HandleReply(wire::QueryReply& reply) {
   const auto found = queries_.find(reply.request_id());
   if (found == queries_.end()) return;
   Query& query = found->second;
-  // An early pending reply is about the attested version, which the next message renews.
-  if (query.needs_attestation() && !reply.admin().pending_reason().empty() &&
-      environment_.GetTime() < query.arrival_time + environment_.tuning().request_timeout / 2) {
-    return;
-  }
   query.reply = std::move(*reply.mutable_admin());
   if (query.reply->version() > versions_.seen_record_id().version()) versions_.StartRead();
 }
@@ -62,10 +57,6 @@ std::optional<StatusOr<wire::AdminReply>> AdminRelay::FindOutcome(Query& query) 
   if (now >= query.arrival_time + environment_.tuning().request_timeout) {
     return MakePendingError(request, "no coordinator answered in time");
   }
-  if (query.needs_attestation() &&
-      now < stall_end_time_ + environment_.tuning().GetReplyTimeout()) {
-    return MakePendingError(request, "it has no seen_version, and this gateway has been stalled");
-  }
   if (!versions_.IsComplete(query.read_id) &&
       now >= query.arrival_time + environment_.tuning().GetReplyTimeout()) {
     return absl::UnavailableError("no majority of controllers answered this gateway in time");
@@ -79,17 +70,13 @@ void AdminRelay::SendQuery(uint64_t request_id, Query& query) {
   wire::AdminQuery& admin_query = *message.mutable_admin_query();
   admin_query.set_request_id(request_id);
   *admin_query.mutable_request() = query.call.request;
-  admin_query.set_seen_version(
-      query.call.seen_version.value_or(versions_.snapshot().current.version).value());
+  if (query.call.seen_version) admin_query.set_seen_version(query.call.seen_version->value());
   // Only the coordinator answers.
   environment_.Multicast(environment_.topology().ListControllers(), message);
 }
 
 TimePoint AdminRelay::Advance() {
   const TimePoint now = environment_.GetTime();
-  if (now - std::exchange(advance_time_, now) > environment_.tuning().GetReplyTimeout()) {
-    stall_end_time_ = now;
-  }
   TimePoint next_time = kDistantFuture;
   for (auto entry = queries_.begin(); entry != queries_.end();) {
     Query& query = entry->second;

@@ -11,19 +11,16 @@ namespace neurocut::replication {
 
 // Repeats a gateway's admin requests until the coordinator answers, and only while their
 // connections are open. An action needs a recent version that its sender has seen
-// (training/admin_queue.h). For a call without one, the relay attests with its own newest version
-// what its caller has just confirmed: that the sender waits. It does not after a stall of this
-// process, which may have delayed the call.
+// (training/admin_queue.h).
 class AdminRelay {
  public:
   // The arguments must outlive this object.
   AdminRelay(runtime::Environment& environment, VersionReader& versions)
-      : environment_(environment), versions_(versions), advance_time_(environment.GetTime()) {}
+      : environment_(environment), versions_(versions) {}
 
   void Administer(runtime::AdminCall call, runtime::ReplyHandler<wire::AdminReply> on_reply);
   // Ignores the replies to other queries.
   void HandleReply(wire::QueryReply& reply);
-  // Must be called at least once in each poll interval.
   TimePoint Advance();
 
  private:
@@ -34,10 +31,6 @@ class AdminRelay {
     TimePoint arrival_time;
     TimePoint send_time;  // Of the next message.
     std::optional<wire::AdminReply> reply;
-
-    bool needs_attestation() const {
-      return !call.seen_version && call.request.kind() != wire::AdminRequest::READ_STATE;
-    }
   };
 
   // Returns nothing while the query goes on.
@@ -47,8 +40,6 @@ class AdminRelay {
   runtime::Environment& environment_;
   VersionReader& versions_;
   std::map<uint64_t, Query> queries_;  // By request id.
-  TimePoint advance_time_;
-  TimePoint stall_end_time_ = kDistantPast;
 };
 
 }  // namespace neurocut::replication

@@ -15,8 +15,6 @@ constexpr const char* kLimitFileName = "retention";
 // A smaller file still takes one block of the disk.
 constexpr uint64_t kMinChargedBytes = 4 << 10;
 constexpr uint64_t kTargetReadBytes = 1 << 20;
-// With less free space the limit is strict, because lowering it is the remedy for a full disk.
-constexpr uint64_t kMinFreeBytesToExceedLimit = 100 * kBytesPerMegabyte;
 
 uint64_t GetChargedBytes(const LogFileSummary& file) {
   return std::max(file.size, kMinChargedBytes);
@@ -134,9 +132,8 @@ Status RetainedLog::RemoveExcessFiles(std::vector<LogFileSummary>& staged_files)
   const auto is_needed = [&](const LogFileSummary& file) {
     const uint64_t remaining_bytes = byte_count_ + staged_byte_count - GetChargedBytes(file);
     return remaining_bytes +
-                   std::max(max_byte_count_ / kFilesPerRetentionLimit, kMinChargedBytes) <=
-               max_byte_count_ &&
-           directory_.GetFreeBytes().value_or(0) >= kMinFreeBytesToExceedLimit;
+               std::max(max_byte_count_ / kFilesPerRetentionLimit, kMinChargedBytes) <=
+           max_byte_count_;
   };
   while (byte_count_ + staged_byte_count > max_byte_count_) {
     if (const auto staged =

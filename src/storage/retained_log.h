@@ -62,8 +62,8 @@ class RetainedLog {
   // Takes the file out of the log, by renaming or removing it.
   Status RetainFile(uint64_t file_number, LogFileSummary file);
   // Removes the oldest of the retained files and of `staged_files`, until they fit the limit
-  // together. Unless the disk is nearly full, a file stays if its removal would leave more than
-  // 1 / kFilesPerRetentionLimit of the limit unused.
+  // together. A file stays if its removal would leave more than 1 / kFilesPerRetentionLimit of the
+  // limit unused, however full the disk is.
   Status RemoveExcessFiles(std::vector<LogFileSummary>& staged_files);
 
  private:

@@ -60,17 +60,14 @@ void AdminClient::Send(const std::shared_ptr<OpenRequest>& open_request) {
     if (open_request->on_done) open_request->on_done(reply);
   };
   const runtime::Topology& topology = run_.cluster.topology();
-  runtime::AdminCall call{open_request->request};
-  if (run_.scheduler.random().DrawBool(0.5)) {
-    call.seen_version = Version(run_.cluster.decision().record().version());
-  }
+  const runtime::AdminCall call{open_request->request,
+                                Version(run_.cluster.decision().record().version())};
   run_.cluster.CallGateway(
       topology.GetGateway(run_.scheduler.random().DrawBelow(topology.gateway_count)),
       [call, on_reply](runtime::GatewayService& gateway) { gateway.Administer(call, on_reply); });
 }
 
-void AdminClient::SendAbandoned(NodeId gateway, Request request,
-                                std::optional<Version> seen_version) {
+void AdminClient::SendAbandoned(NodeId gateway, Request request, Version seen_version) {
   request.set_request_id(fmt::format("{}{}", kAbandonedIdPrefix, request_count_++));
   run_.scheduler.Trace("admin: {}", request.ShortDebugString());
   run_.cluster.CallGateway(gateway, [call = runtime::AdminCall{std::move(request), seen_version}](

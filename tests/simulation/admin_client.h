@@ -36,8 +36,7 @@ class AdminClient final : public Observer {
 
   // Sends `request` once through `gateway`, as from a buffer after its sender has given up. Records
   // a failure if it takes effect.
-  void SendAbandoned(NodeId gateway, wire::AdminRequest request,
-                     std::optional<Version> seen_version);
+  void SendAbandoned(NodeId gateway, wire::AdminRequest request, Version seen_version);
 
   // Starts random requests, also concurrent, invalid and abandoned ones, until `end_time`.
   void StartRandomRequests(Duration max_gap, TimePoint end_time);

@@ -24,11 +24,12 @@ std::vector<Request> MakeRequestOfEachKind(uint64_t snapshot_version) {
 // Sends `request` once. Its connection stays open until the result's request_stop.
 std::stop_source SendOnce(Simulation& run, const Request& request) {
   std::stop_source connection;
-  run.cluster.CallGateway(GetFirstGateway(run), [call = runtime::AdminCall{request, std::nullopt,
-                                                                           connection.get_token()}](
-                                                    runtime::GatewayService& gateway) {
-    gateway.Administer(call, [](const StatusOr<wire::AdminReply>& /*reply*/) {});
-  });
+  run.cluster.CallGateway(
+      GetFirstGateway(run),
+      [call = runtime::AdminCall{request, run.history.seen_version(), connection.get_token()}](
+          runtime::GatewayService& gateway) {
+        gateway.Administer(call, [](const StatusOr<wire::AdminReply>& /*reply*/) {});
+      });
   return connection;
 }
 
@@ -54,7 +55,6 @@ TEST(AdminRequestTest, RequestThatWaitedInAPausedGatewayStartsNoAction) {
     run.scheduler.RunFor(100ms);
     for (const Request& request : MakeRequestOfEachKind(snapshot_version)) {
       admin.SendAbandoned(GetFirstGateway(run), request, run.history.seen_version());
-      admin.SendAbandoned(GetFirstGateway(run), request, std::nullopt);
     }
     run.scheduler.RunFor(27s);
   });
@@ -68,7 +68,8 @@ TEST(AdminRequestTest, QueriesThatWaitedInTheNetworkStartNoAction) {
       if (message.has_admin_query()) queries.push_back(message);
       return !message.has_admin_query();
     });
-    admin.SendAbandoned(GetFirstGateway(run), MakeAdminRequest(Request::PAUSE), std::nullopt);
+    admin.SendAbandoned(GetFirstGateway(run), MakeAdminRequest(Request::PAUSE),
+                        run.history.seen_version());
     run.scheduler.RunFor(21s);
     run.cluster.set_interceptor({});
     EXPECT_FALSE(queries.empty());

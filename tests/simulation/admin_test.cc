@@ -345,9 +345,10 @@ TEST(AdminTest, RollbackThatIsNoLongerRequestedChangesNothing) {
     });
     run.cluster.CallGateway(
         run.cluster.topology().GetGateway(0), [&](runtime::GatewayService& gateway) {
-          gateway.Administer({request}, [](const StatusOr<wire::AdminReply>& reply) {
-            EXPECT_TRUE(absl::IsDeadlineExceeded(reply.status()));
-          });
+          gateway.Administer({request, run.history.seen_version()},
+                             [](const StatusOr<wire::AdminReply>& reply) {
+                               EXPECT_TRUE(absl::IsDeadlineExceeded(reply.status()));
+                             });
         });
     run.scheduler.RunFor(20s);
     run.cluster.set_interceptor({});

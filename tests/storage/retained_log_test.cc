@@ -180,12 +180,13 @@ TEST_F(RetainedLogTest, FileAboveALoweredLimitStaysUntilNewerFilesFillTheLimit) 
   EXPECT_THAT(ReadVersions(files_, kLimitFileCount), SizeIs(50));
 }
 
-TEST_F(RetainedLogTest, KnownIssueNearlyFullDiskDeletesALargeFileWithNewSteps) {
+TEST_F(RetainedLogTest, NearlyFullDiskKeepsALargeFileUntilTheLimitIsZero) {
   disk_.set_capacity(100 * kBytesPerMegabyte);
   WriteLog(1000 * kLimitFileCount, 0);
   AppendSteps(files_, 1, 100);
   ASSERT_EQ(files_.RemoveBefore(Version(1000)), OkStatus());
-  EXPECT_THAT(ReadVersions(files_, kLimitFileCount), IsEmpty());
+  EXPECT_THAT(ReadVersions(files_, kLimitFileCount), SizeIs(100));
+  EXPECT_THAT(ReadVersions(files_, 0), IsEmpty());
 }
 
 TEST_F(RetainedLogTest, LargeCopyExpiresInParts) {

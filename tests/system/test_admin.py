@@ -3,10 +3,10 @@
 import re
 import tomllib
 
+from harness.admin import send_admin_action
 from harness.processes import get_error_output, wait_until
 from harness.workload import PROBE_ROWS, make_batch
 
-ACTIONS_PATH = "/v1/admin/actions"
 STATE_PATH = "/v1/admin/state"
 
 
@@ -115,11 +115,11 @@ def test_automatic_snapshots_can_be_restored_and_invalid_actions_change_nothing(
             ({"action": "set_rates", "layer": 99, "clip": 1}, 400, "layer is 99"),
         ]
     ):
-        response = gateway.send_until_decided(ACTIONS_PATH, {"request_id": str(index)} | body)
+        response = send_admin_action(gateway, {"request_id": str(index)} | body)
         assert response.status_code == status_code, (body, response)
         assert message in response.body["error"]["message"]
     reused_id = {"action": "pause", "request_id": str(index)}
-    assert gateway.send_until_decided(ACTIONS_PATH, reused_id).status_code == 409
+    assert send_admin_action(gateway, reused_id).status_code == 409
     assert "decimal integer" in get_error_output("rollback", "--to-version=-1", url=gateway.url)
     assert "producer_id" in get_error_output("training", "pause", producer="", url=gateway.url)
     assert fetch_effects() == expected

@@ -1,29 +1,20 @@
 """An admin action takes effect once, and only while its sender waits for it."""
 
 import contextlib
-import ctypes
 import http.client
 import http.server
 import itertools
 import json
 import socket
-import struct
 import subprocess
 import threading
 from urllib.parse import urlsplit
 
-import pytest
+from harness.admin import ACTIONS_PATH
 from harness.processes import build_command, run_neurocut, wait_until
 from harness.workload import make_batch
 
-ACTIONS_PATH = "/v1/admin/actions"
 STATE_PATH = "/v1/admin/state"
-SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
-BPF_RETURN = 6
-
-
-class LateActionError(Exception):
-    """An action has committed after its sender closed the connection."""
 
 
 def list_request_ids(gateway):
@@ -60,7 +51,6 @@ def test_requests_that_wait_in_a_paused_gateway_are_dropped(start_cluster):
     assert list_request_ids(gateway) == ["command"]
 
 
-@pytest.mark.xfail(strict=True, raises=LateActionError, reason="seen_version is optional")
 def test_action_that_a_proxy_held_is_dropped(start_cluster):
     gateway = start_cluster(servers=1).get_gateway()
     with socket.create_server(("127.0.0.1", 0)) as proxy:
@@ -69,25 +59,11 @@ def test_action_that_a_proxy_held_is_dropped(start_cluster):
         with proxy.accept()[0] as connection, connection.makefile("rb") as stream:
             held_body = stream.read().partition(b"\r\n\r\n")[2]
     gateway.train_batch(make_batch(0))
-    gateway.send_until_decided(ACTIONS_PATH, held_body)
-    if list_request_ids(gateway) == ["late"]:
-        raise LateActionError
-
-
-def test_action_waits_until_its_client_answers(start_cluster):
-    gateway = start_cluster(servers=1).get_gateway()
-    connection = http.client.HTTPConnection(urlsplit(gateway.url).netloc)
-    connection.connect()
-    # The socket drops every packet, so it sends neither an acknowledgement nor a reset.
-    program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
-    option = struct.pack("HP", 1, ctypes.addressof(program))
-    connection.sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, option)
-    connection.request("POST", ACTIONS_PATH, json.dumps({"action": "pause", "request_id": "a"}))
+    response = gateway.send_until_decided(ACTIONS_PATH, held_body)
+    assert response.status_code == 400
+    assert "seen_version is missing" in response.body["error"]["message"]
     wait_for_commits(gateway, 15)
     assert list_request_ids(gateway) == []
-    connection.sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
-    assert connection.getresponse().status in (200, 504)
-    connection.close()
 
 
 def test_command_passes_a_round_robin_proxy_with_one_broken_gateway(start_cluster):
@@ -141,7 +117,7 @@ def test_command_stays_with_the_gateway_that_reports_progress(create_deployment)
     gateway.train_batch(make_batch(1))
     deployment.stop_node("server-1")
     wait_until(
-        lambda: gateway.fetch_json(STATE_PATH)["snapshots"][0]["health"] != "replicated",
+        lambda: gateway.fetch_json(STATE_PATH)["snapshots"][0]["health"] == "under_replicated",
         "a rollback must wait",
     )
     # The kernel accepts connections to this port, but nothing reads them.

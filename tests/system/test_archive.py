@@ -11,6 +11,7 @@ import subprocess
 import tarfile
 from pathlib import Path
 
+from harness.admin import send_admin_action
 from harness.processes import (
     TIMEOUT_SECONDS,
     build_command,
@@ -81,9 +82,9 @@ def test_archive_has_no_gap_after_trimming_crashes_a_rate_change_and_a_rollback(
     audited = AuditedCluster(cluster, tmp_path)
     audited.update_archive()
     first_version = audited.train_and_score()
-    snapshot_version = cluster.get_gateway().fetch_json(
-        "/v1/admin/actions", {"action": "create_snapshot", "request_id": "1"}
-    )["action"]["snapshot_version"]
+    snapshot_version = send_admin_action(
+        cluster.get_gateway(), {"action": "create_snapshot", "request_id": "1"}
+    ).body["action"]["snapshot_version"]
     audited.train_and_score()
     cluster.kill_node(
         wait_until(

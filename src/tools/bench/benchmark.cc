@@ -115,7 +115,9 @@ Status RecordAdminActions(BlockingClient& client, history::History& history) {
                        // An automatic snapshot has no request_id, and does not affect a replay.
                        if (action.contains("error") || !action.at("request").contains("request_id"))
                          continue;
-                       bodies[action.at("version")] = action.at("request").dump();
+                       nlohmann::json request = action.at("request");
+                       request["seen_version"] = 0;  // Required, but no part of the content.
+                       bodies[action.at("version")] = request.dump();
                      }
                      return bodies;
                    }));

@@ -74,11 +74,13 @@ def test_lower_retention_limit_frees_a_full_disk(create_scenario, tmp_path):
     directory = mount_small_disk(scenario, "controller-0", 400)
     cluster.start()
     cluster.run_client("archive", tmp_path / "archive")
-    wait_until(lambda: any(directory.glob("log/retained-*")), "a log file is retained")
+    wait_until(lambda: len([*directory.glob("log/retained-*")]) >= 2, "two log files are retained")
     cluster.kill_nodes("controller-0")
-    retained_path = min(directory.glob("log/retained-*"))
-    with retained_path.open("ab") as retained_file:
-        retained_file.write(bytes(OBSOLETE_LOG_BYTES))
+    retained_path, newer_path = sorted(directory.glob("log/retained-*"))[:2]
+    # The newer file fills the lower limit, as the newest files do after a long run.
+    for path, byte_count in (retained_path, OBSOLETE_LOG_BYTES), (newer_path, 10_000_000):
+        with path.open("ab") as retained_file:
+            retained_file.write(bytes(byte_count))
     find_spare_wal_file(directory).unlink()
     with fill_disk(directory):
         cluster.run_client("archive", tmp_path / "archive", retain_mb=10)
