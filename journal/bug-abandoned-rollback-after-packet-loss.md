@@ -13,3 +13,5 @@ never does. Refusing half-closed connections would have broken clients that end 
 **Test.** `test_action_waits_until_its_client_answers` in `tests/system/test_admin_requests.py` fails without the fix.
 
 **Cost.** Such an action starts only once the earlier responses of its connection are written.
+
+The mechanism and its test were deleted when [`seen_version` became required](bug-interrupted-rollback-commits-late.md#the-key-is-required).

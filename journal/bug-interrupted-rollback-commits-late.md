@@ -34,3 +34,9 @@ during which nothing commits.
 `ConcurrentActionsAllCommit` fail without the fix. The random admin workload also sends requests late. `tests/system/test_admin_requests.py` does so with real processes.
 
 **Cost.** A command makes one more request. An HTTP action without `seen_version` takes up to about 200 ms longer. Of concurrent actions with one, all but the first get 504 and are resent.
+
+## The key is required
+
+The argument above shows that no gateway can serve requests without the key safely, and a late rollback undoes acknowledged training. So they get 400, with
+the upgrade step in the changelog. Of the commands, only those before e6a0ecc lack the key. That deleted the gateway's attestation, its detection of
+its own stalls, and the TCP acknowledgement. `test_action_that_a_proxy_held_is_dropped` passes.

@@ -12,3 +12,9 @@ Found by a model testing [an earlier fix](bug-large-log-file-exceeds-retention.m
 
 With under 100 MB free, the limit is strict, and a large file can still take new steps with it. A lower limit is the remedy for a full disk, so it must free the space, and splitting the file would need space first.
 `KnownIssueNearlyFullDiskDeletesALargeFileWithNewSteps` shows that.
+
+## The exception is deleted
+
+It traded steps that no archive had for at most one file of space. Files have a sixteenth of the limit, so a lower limit frees the rest without it, and a limit of 0 frees all.
+`NearlyFullDiskKeepsALargeFileUntilTheLimitIsZero` replaces the expected failure. `test_lower_retention_limit_frees_a_full_disk` modelled a long run by
+one padded file of 100 MiB, which was nearly the whole retained log. It now also pads a newer file to the lower limit.
