@@ -1,4 +1,5 @@
-add_executable(simulate_load main.cc caching_network.cc faults.cc open_loop_load.cc row_scaling.cc
+add_executable(simulate_load main.cc benchmark_run.cc caching_network.cc faults.cc noise_profiles.cc
+                             open_loop_load.cc row_scaling.cc run_summary.cc trace_collector.cc
                              usage_recorder.cc)
 target_link_libraries(simulate_load PRIVATE neurocut_simulation neurocut_traffic CLI11::CLI11)
 target_compile_definitions(simulate_load PRIVATE

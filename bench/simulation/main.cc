@@ -2,150 +2,54 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <cmath>
 
 #include "base/allocator.h"
-#include "bench/simulation/caching_network.h"
+#include "base/thread_pool.h"
+#include "bench/simulation/benchmark_run.h"
 #include "bench/simulation/faults.h"
-#include "bench/simulation/open_loop_load.h"
-#include "bench/simulation/row_scaling.h"
-#include "bench/simulation/usage_recorder.h"
-#include "cluster/cluster_config.h"
-#include "model/load_network.h"
+#include "bench/simulation/noise_profiles.h"
 
 namespace neurocut::simulation {
 namespace {
 
-constexpr double kBaseScoresPerSecond = 25'000;
-constexpr double kBaseTrainingRowsPerSecond = 40'000;
-constexpr uint32_t kRowsPerBatch = 100;
 // With 16 gateways, this leaves about three simulated rows in each scoring pass.
 constexpr double kDefaultRowScalePerLoad = 4;
-constexpr Duration kStartTimeout = 30s;
-// After the end of the load. A batch that is still unacknowledged has missed the benchmark's limit.
-constexpr Duration kAcknowledgementTimeout = 2s;
 
-struct BenchmarkOptions {
-  uint64_t seed = 1;
-  double scoring_load = 1;
-  double training_load = 1;
-  uint32_t row_scale = 0;
-  uint32_t warmup_seconds = 1;
-  uint32_t measured_seconds = 2;
-  std::vector<std::string> fault_names;
-  uint32_t fault_seconds = 2;
-  bool is_tracing = false;
-  bool prints_servers = false;
-  // One element each for a cut by community, or one for each hidden layer.
-  std::vector<uint32_t> partition_counts = {22, 13, 5};
-  std::vector<uint32_t> replica_counts = {9, 10, 14};
-  ClusterOptions cluster{.controller_count = 5,
-                         .gateway_count = 16,
-                         .checkpoint_interval = cluster::kDefaultCheckpointIntervalMs * 1ms,
-                         .slice_duration = 10us,
-                         .links = {.min_delay = 700us, .max_delay = 1400us}};
+struct ComparisonOptions {
+  std::vector<std::string> noise_names = {"quiet"};
+  uint32_t seed_count = 1;
+  size_t thread_count = std::min<size_t>(4, CountAvailableCores());
 };
 
-// Sets the assignment and the replica counts of `options.cluster`.
-Status ApplyPlacement(size_t layer_count, BenchmarkOptions& options) {
-  const size_t range_count = options.partition_counts.size();
-  if (options.replica_counts.size() != range_count ||
-      (range_count != 1 && range_count != layer_count - 1)) {
-    return MakeError(
-        StatusCode::kInvalidArgument,
-        "--partitions and --replicas need one value each, or one for each of the {} hidden layers",
-        layer_count - 1);
+// Runs each noise profile with each seed. A single run also prints its details.
+Status RunComparison(const std::string& model_path, const BenchmarkOptions& options,
+                     const ComparisonOptions& comparison) {
+  std::vector<StatusOr<RunSummary>> results(comparison.noise_names.size() * comparison.seed_count);
+  ThreadPool threads(comparison.thread_count);
+  threads.RunTasks(results.size(), [&](size_t index, size_t /*thread_index*/) {
+    BenchmarkOptions run_options = options;
+    run_options.noise_name = comparison.noise_names[index / comparison.seed_count];
+    run_options.seed += index % comparison.seed_count;
+    run_options.prints_details = results.size() == 1;
+    results[index] = RunBenchmark(model_path, std::move(run_options));
+  });
+  std::vector<RunSummary> summaries;
+  for (StatusOr<RunSummary>& result : results) {
+    RETURN_IF_ERROR(result.status());
+    summaries.push_back(*std::move(result));
   }
-  std::vector<uint32_t>& replica_counts = options.cluster.replica_counts;
-  std::vector<std::vector<PartitionId>> layer_partitions(range_count);
-  for (size_t range = 0; range < range_count; ++range) {
-    for (uint32_t index = 0; index < options.partition_counts[range]; ++index) {
-      layer_partitions[range].emplace_back(replica_counts.size());
-      replica_counts.push_back(options.replica_counts[range]);
-    }
-  }
-  // The first range also holds the inputs, and in a cut by community every other layer.
-  layer_partitions.insert(layer_partitions.begin(), layer_count - range_count,
-                          layer_partitions.front());
-  options.cluster.assignment.emplace(replica_counts.size(), std::move(layer_partitions));
+  PrintSummaries(summaries, comparison.seed_count);
   return OkStatus();
 }
 
-bool IsViewComplete(const SimulatedCluster& cluster) {
-  return runtime::ServerSet(cluster.decision().record().view()).ListServers().size() ==
-         cluster.topology().server_count();
-}
-
-// Injects the fault `name` and runs for `duration`.
-void RunWithFault(Scheduler& scheduler, SimulatedCluster& cluster, const OpenLoopLoad& load,
-                  const std::string& name, Duration fault_duration, Duration duration) {
-  const TimePoint end_time = scheduler.now() + duration;
-  ListFaults().at(name)(cluster, scheduler.random(), fault_duration);
-  scheduler.RunFor(fault_duration);
-  const TimePoint fault_end_time = scheduler.now();
-  const uint64_t version = cluster.decision().record().version();
-  const bool has_recovered = scheduler.RunUntil(
-      [&] {
-        return cluster.decision().record().version() > version && IsViewComplete(cluster) &&
-               load.last_served_time() > fault_end_time;
-      },
-      end_time - fault_end_time);
-  fmt::print("{}: {} {:.2f} s after its end\n", name, has_recovered ? "recovered" : "not recovered",
-             ToSeconds(scheduler.now() - fault_end_time));
-  scheduler.RunFor(std::max(end_time - scheduler.now(), 0ns));
-}
-
-Status RunBenchmark(const std::string& model_path, BenchmarkOptions options) {
-  const Duration duration = options.measured_seconds * 1s;
-  if (options.fault_names.size() * options.fault_seconds >= options.measured_seconds) {
-    return absl::InvalidArgumentError(
-        "--seconds must exceed --fault-seconds times the number of faults");
-  }
-  ASSIGN_OR_RETURN(std::unique_ptr<model::Network> network, model::LoadNetwork(model_path));
-  network = CreateCachingNetwork(std::move(network));
-  if (!network->settings().features) {
-    return MakeError(StatusCode::kInvalidArgument, "the model {} has no [features] table",
-                     model_path);
-  }
-  RETURN_IF_ERROR(ApplyPlacement(network->settings().layers.size(), options));
-  const CostModel costs = ScaleCosts(options.cluster.costs.value(), options.row_scale);
-  options.cluster.costs = costs;
-  options.cluster.tuning = ScaleTuning(options.cluster.tuning, options.row_scale);
-  Scheduler scheduler(options.seed, options.is_tracing ? stdout : nullptr);
-  SimulatedCluster cluster(scheduler, *network, options.cluster);
-  const bool has_started =
-      scheduler.RunUntil([&] { return IsViewComplete(cluster); }, kStartTimeout);
-  if (!scheduler.Expect(has_started, "not every server joined the view")) {
-    return absl::InternalError(scheduler.failure());
-  }
-
-  const TimePoint start_time = scheduler.now() + options.warmup_seconds * 1s;
-  OpenLoopLoad load(
-      scheduler, cluster, network->settings(),
-      {.scores_per_second = options.scoring_load * kBaseScoresPerSecond / options.row_scale,
-       .training_rows_per_second =
-           options.training_load * kBaseTrainingRowsPerSecond / options.row_scale,
-       .rows_per_batch = ScaleRowCount(kRowsPerBatch, options.row_scale),
-       .row_scale = options.row_scale,
-       .start_time = start_time,
-       .end_time = start_time + duration});
-  scheduler.RunFor(start_time - scheduler.now());
-  UsageRecorder usage(scheduler, cluster, costs);
-  if (options.fault_names.empty()) scheduler.RunFor(duration);
-  for (const std::string& name : options.fault_names) {
-    RunWithFault(scheduler, cluster, load, name, options.fault_seconds * 1s,
-                 duration / std::ssize(options.fault_names));
-  }
-  usage.StopRecording();
-  scheduler.RunUntil([&] { return !load.HasUnansweredScores(); }, runtime::kDefaultScoreTimeout);
-  scheduler.RunUntil([&] { return !load.HasUnacknowledgedBatches(); }, kAcknowledgementTimeout);
-  if (!scheduler.failure().empty()) return absl::InternalError(scheduler.failure());
-
-  fmt::print("{} servers; each simulated row stands for {}\n", cluster.topology().server_count(),
-             options.row_scale);
-  load.PrintReport();
-  usage.PrintReport(options.row_scale);
-  if (options.prints_servers) usage.PrintServers(options.row_scale);
-  return OkStatus();
+void AddComparisonOptions(CLI::App& app, ComparisonOptions& comparison) {
+  app.add_option("--noise", comparison.noise_names, "The noise profiles to compare")
+      ->check(CLI::IsMember(ListNoiseProfiles()));
+  app.add_option("--count", comparison.seed_count, "The number of seeds for each profile")
+      ->check(CLI::Range(1, 1000));
+  app.add_option("--threads", comparison.thread_count, "Runs at once; each takes up to 3 GB")
+      ->check(CLI::Range(1, 1024));
 }
 
 void AddClusterOptions(CLI::App& app, BenchmarkOptions& options) {
@@ -178,6 +82,7 @@ void AddTuningOptions(CLI::App& app, runtime::Tuning& tuning) {
   add_setting("--max-training-pass-size", tuning.steps.max_training_pass_size);
   add_setting("--pass-interval-share", tuning.scoring.pass_interval_share);
   add_setting("--max-router-count", tuning.steps.max_router_count);
+  add_setting("--max-owner-count", tuning.steps.max_owner_count);
   app.add_flag_callback(
          "--shared-trainers",
          [&tuning] { tuning.steps.trainer_mode = runtime::TrainerMode::kShared; },
@@ -189,6 +94,7 @@ int RunProgram(int argc, char** argv) {
   BenchmarkOptions options;
   std::string model_path = NEUROCUT_DEFAULT_MODEL;
   std::optional<double> training_load;
+  ComparisonOptions comparison;
   CLI::App app("Runs the benchmark's load on a simulated cluster with a cost model.");
   app.option_defaults()->always_capture_default();
   app.add_option("--load", options.scoring_load, "The multiple of the base load")
@@ -198,6 +104,9 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--row-scale", options.row_scale,
                  "The rows that a simulated row stands for; 0 means 4 times the load")
       ->check(CLI::Range(0, 1000));
+  app.add_option("--max-pending-batches", options.max_pending_batch_count,
+                 "Skip new batches while this many are unacknowledged")
+      ->check(CLI::PositiveNumber);
   app.add_option("--warmup-seconds", options.warmup_seconds);
   app.add_option("--seconds", options.measured_seconds)->check(CLI::PositiveNumber);
   app.add_option("--fault", options.fault_names, "Each starts an equal share of --seconds")
@@ -207,6 +116,7 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--seed", options.seed);
   app.add_flag("--trace", options.is_tracing, "Print faults and logs");
   app.add_flag("--print-servers", options.prints_servers, "Print the usage of every server");
+  AddComparisonOptions(app, comparison);
   AddClusterOptions(app, options);
   AddTuningOptions(app, options.cluster.tuning);
   CLI11_PARSE(app, argc, argv);
@@ -216,7 +126,7 @@ int RunProgram(int argc, char** argv) {
         std::ceil(kDefaultRowScalePerLoad * std::max(options.scoring_load, options.training_load)));
   }
   RetainFreedMemory();
-  const Status status = RunBenchmark(model_path, options);
+  const Status status = RunComparison(model_path, options, comparison);
   if (!status.ok()) fmt::print(stderr, "{}\n", GetMessage(status));
   return status.ok() ? 0 : 1;
 }

@@ -10,7 +10,9 @@ namespace {
 constexpr Duration kMissLatency = 50ms;
 constexpr Duration kPromptReplyLatency = 100ms;
 constexpr uint64_t kProducerCount = 16;
-constexpr Duration kRetryDelay = 100ms;
+// As in `neurocut bench`.
+constexpr Duration kMinRetryDelay = 25ms;
+constexpr uint32_t kMaxRetryDoublings = 5;
 constexpr Duration kBatchTimeout = 5s;
 constexpr tools::TrafficStream kScoreStream{.id = 0};
 constexpr tools::TrafficStream kTrainingStream{.id = 1};
@@ -84,6 +86,8 @@ void OpenLoopLoad::StartScore() {
 }
 
 void OpenLoopLoad::StartBatch() {
+  if (pending_batch_count_ == options_.max_pending_batch_count) return;
+  ++pending_batch_count_;
   const uint64_t index = next_batch_index_++;
   if (scheduler_.now() >= options_.start_time) ++batch_count_;
   model::LabelledRows rows;
@@ -103,9 +107,13 @@ void OpenLoopLoad::SendBatch(const std::shared_ptr<PendingBatch>& batch) {
   scheduler_.Schedule(kBatchTimeout, resend_batch);
   CallGateway([=, this](runtime::GatewayService& service, NodeId gateway) {
     service.Train(batch->request, [=, this](const StatusOr<runtime::TrainReply>& reply) {
-      if (!reply.ok()) return scheduler_.Schedule(kRetryDelay, resend_batch);
-      if (!std::exchange(batch->is_acknowledged, true) &&
-          batch->first_send_time >= options_.start_time) {
+      if (!reply.ok()) {
+        const uint32_t doubling_count = std::min(batch->send_count - 1, kMaxRetryDoublings);
+        return scheduler_.Schedule(kMinRetryDelay * (1 << doubling_count), resend_batch);
+      }
+      if (std::exchange(batch->is_acknowledged, true)) return;
+      --pending_batch_count_;
+      if (batch->first_send_time >= options_.start_time) {
         acknowledgement_latencies_.push_back(DrawReplyTime(gateway) - batch->first_send_time);
       }
     });
@@ -130,14 +138,28 @@ double OpenLoopLoad::GetWorstMissShare(Duration window) const {
   return worst_share;
 }
 
+std::vector<Duration> OpenLoopLoad::ListServedLatencies() const {
+  std::vector<Duration> latencies;
+  for (const ScoreRecord& score : std::span(scores_).subspan(warmup_score_count_)) {
+    if (score.is_served && score.latency) latencies.push_back(*score.latency);
+  }
+  return latencies;
+}
+
+void OpenLoopLoad::FillSummary(RunSummary& summary) const {
+  const std::vector<Duration> latencies = ListServedLatencies();
+  summary.score_p50 = GetQuantileMilliseconds(latencies, 0.5);
+  summary.score_p99 = GetQuantileMilliseconds(latencies, 0.99);
+  summary.miss_percent = 100 * GetWorstMissShare(10s);
+  summary.acknowledgement_p99 = GetQuantileMilliseconds(acknowledgement_latencies_, 0.99);
+}
+
 void OpenLoopLoad::PrintReport() const {
   const std::span scores = std::span(scores_).subspan(warmup_score_count_);
-  std::vector<Duration> latencies;
+  const std::vector<Duration> latencies = ListServedLatencies();
   double prompt_reply_count = 0;
   for (const ScoreRecord& score : scores) {
-    if (!score.latency) continue;
-    if (score.is_served) latencies.push_back(*score.latency);
-    if (*score.latency < kPromptReplyLatency) ++prompt_reply_count;
+    if (score.latency && *score.latency < kPromptReplyLatency) ++prompt_reply_count;
   }
   const Duration duration = options_.end_time - options_.start_time;
   const double rate_per_row = options_.row_scale / ToSeconds(duration);

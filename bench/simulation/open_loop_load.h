@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "bench/simulation/run_summary.h"
 #include "tests/simulation/simulated_cluster.h"
 #include "tools/traffic/traffic_generator.h"
 
@@ -16,6 +17,9 @@ struct LoadOptions {
   double training_rows_per_second = 0;
   uint32_t rows_per_batch = 100;
   uint32_t row_scale = 1;
+  // While this many are unacknowledged, new batches are skipped. At a high rate, the load is then
+  // that of as many closed-loop producers.
+  uint32_t max_pending_batch_count = UINT32_MAX;
   // Requests before `start_time` are the warm-up, and are not reported.
   TimePoint start_time;
   TimePoint end_time;
@@ -34,6 +38,7 @@ class OpenLoopLoad {
   // The send time of the newest score that has been served.
   TimePoint last_served_time() const { return last_served_time_; }
   void PrintReport() const;
+  void FillSummary(RunSummary& summary) const;
 
  private:
   struct ScoreRecord {
@@ -56,6 +61,7 @@ class OpenLoopLoad {
   void StartScore();
   void StartBatch();
   void SendBatch(const std::shared_ptr<PendingBatch>& batch);
+  std::vector<Duration> ListServedLatencies() const;
   double GetWorstMissShare(Duration window) const;
 
   Scheduler& scheduler_;
@@ -63,6 +69,7 @@ class OpenLoopLoad {
   const LoadOptions options_;
   const tools::TrafficGenerator traffic_;
   uint64_t next_batch_index_ = 0;
+  uint32_t pending_batch_count_ = 0;
   std::vector<ScoreRecord> scores_;
   size_t warmup_score_count_ = 0;
   size_t answered_score_count_ = 0;

@@ -44,6 +44,12 @@ void UsageRecorder::OnSend(NodeId sender, std::span<const NodeId> receivers,
 
 void UsageRecorder::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
   if (decision.record().version() == last_record_.version()) return;
+  const runtime::ServerSet view(decision.record().view());
+  for (const NodeId server : runtime::ServerSet(last_record_.view()).ListServers()) {
+    if (view.Contains(server)) continue;
+    ++eviction_count_;
+    evicted_servers_.Insert(server);
+  }
   last_record_ = decision.record();
   if (prepare_time_) total_prepare_duration_ += scheduler_.now() - *prepare_time_;
   prepare_time_.reset();
@@ -109,6 +115,21 @@ void UsageRecorder::PrintServers(uint32_t row_scale) const {
                  cpu.work.change_count * row_scale / microseconds);
     }
   }
+}
+
+void UsageRecorder::FillSummary(uint32_t row_scale, RunSummary& summary) const {
+  const uint64_t row_count = last_record_.applied_rows() - first_record_.applied_rows();
+  summary.applied_rows_per_second = static_cast<double>(row_count * row_scale) / recorded_seconds_;
+  summary.max_commit_gap = ToMilliseconds(max_commit_gap_);
+  summary.evictions_per_minute = 60 * static_cast<double>(eviction_count_) / recorded_seconds_;
+  summary.evicted_server_count = static_cast<double>(evicted_servers_.ListServers().size());
+  std::vector<Duration> busy_times;
+  for (const NodeUsage& usage : std::span(nodes_).first(cluster_.topology().server_count())) {
+    busy_times.push_back(usage.cpu.event_loop_time);
+  }
+  std::ranges::sort(busy_times);
+  summary.median_server_busy_percent =
+      100 * ToSeconds(busy_times[busy_times.size() / 2]) / recorded_seconds_;
 }
 
 void UsageRecorder::PrintReport(uint32_t row_scale) const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "bench/simulation/run_summary.h"
 #include "tests/simulation/simulated_cluster.h"
 
 namespace neurocut::simulation {
@@ -20,6 +21,7 @@ class UsageRecorder final : private Observer {
   // Each simulated row stands for `row_scale` rows.
   void PrintReport(uint32_t row_scale) const;
   void PrintServers(uint32_t row_scale) const;
+  void FillSummary(uint32_t row_scale, RunSummary& summary) const;
 
  private:
   struct Traffic {
@@ -49,6 +51,8 @@ class UsageRecorder final : private Observer {
   wire::Record last_record_;
   TimePoint last_commit_time_;
   Duration max_commit_gap_{};
+  uint64_t eviction_count_ = 0;  // Exits from the committed view.
+  runtime::ServerSet evicted_servers_;
   std::optional<TimePoint> prepare_time_;  // Of the first Prepare since the last commit.
   Duration total_prepare_duration_{};
 };
