@@ -15,6 +15,9 @@ constexpr float kMinOutlierBusyFraction = 0.5F;
 constexpr float kOutlierFactor = 2;
 // A server that stalls steps leaves the view and returns within seconds, so a poll would miss it.
 constexpr float kRecentViewExitSeconds = 30;
+// A server delays steps if its tail delay reaches both this, and the factor times the median.
+constexpr float kMinTailDelaySeconds = 0.05F;
+constexpr float kTailDelayOutlierFactor = 3;
 
 bool IsHealthyServer(const wire::NodeReport& node, const runtime::Topology& topology) {
   return node.health() == wire::NodeReport::HEALTHY &&
@@ -40,6 +43,21 @@ std::vector<float> ListMedianBusyFractions(const wire::ClusterReport& report,
     medians.resize(end, fractions.empty() ? 0 : fractions[(fractions.size() - 1) / 2]);
   }
   return medians;
+}
+
+// If all servers are late in turn, the cause is the load or the machine that they share.
+float GetTailDelayLimit(const wire::ClusterReport& report, const runtime::Topology& topology) {
+  std::vector<float> delays;
+  for (const wire::NodeReport& node : report.nodes()) {
+    if (IsHealthyServer(node, topology)) delays.push_back(node.delays().tail_seconds());
+  }
+  std::ranges::sort(delays);
+  const float median = delays.empty() ? 0 : delays[(delays.size() - 1) / 2];
+  return std::max(kMinTailDelaySeconds, kTailDelayOutlierFactor * median);
+}
+
+std::string DescribeTailDelay(const wire::NodeReport& server) {
+  return fmt::format("delays steps by {:.0f} ms", 1e3 * server.delays().tail_seconds());
 }
 
 NodeAssessment AssessHealthyServer(const wire::NodeReport& server, float median_busy_fraction) {
@@ -74,15 +92,20 @@ std::string_view GetHealthName(wire::NodeReport::Health health) {
 std::vector<NodeAssessment> AssessNodes(const wire::ClusterReport& report,
                                         const runtime::Topology& topology) {
   const std::vector<float> medians = ListMedianBusyFractions(report, topology);
+  const float tail_delay_limit = GetTailDelayLimit(report, topology);
   std::vector<NodeAssessment> assessments;
   for (const wire::NodeReport& node : report.nodes()) {
     NodeAssessment& assessment = assessments.emplace_back();
-    if (IsHealthyServer(node, topology)) {
+    const bool delays_steps = node.delays().tail_seconds() >= tail_delay_limit;
+    if (IsHealthyServer(node, topology) && delays_steps) {
+      assessment = {true, DescribeTailDelay(node)};
+    } else if (IsHealthyServer(node, topology)) {
       assessment =
           AssessHealthyServer(node, medians[topology.GetPartition(NodeId(node.node())).value()]);
     } else if (node.health() == wire::NodeReport::LAGGING) {
       assessment.detail = node.has_disk_error() ? "disk error" : node.lag_reason();
       if (assessment.detail.empty()) assessment.detail = fmt::format("version {}", node.version());
+      if (delays_steps) assessment.detail += "; " + DescribeTailDelay(node);
     }
   }
   return assessments;

@@ -11,8 +11,8 @@
 namespace neurocut::api {
 
 struct NodeAssessment {
-  // A healthy server that is nearly saturated, far busier than the others of its layers, or
-  // recently back in the view.
+  // A healthy server that delays steps, is nearly saturated, is far busier than the others of its
+  // layers, or is recently back in the view.
   bool is_slow = false;
   std::string detail;  // Why the node is slow or lags; may be empty.
 };

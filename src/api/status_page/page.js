@@ -173,6 +173,7 @@ function drawProblems(nodes, warnings) {
   const items = PROBLEM_STATES.flatMap((state) => {
     const names = nodes
       .filter((node) => getState(node) === state)
+      .sort((a, b) => (state === "slow" ? b.tail_delay_seconds - a.tail_delay_seconds : 0))
       .map((node) => (node.detail ? `${node.name} (${node.detail})` : node.name));
     if (names.length === 0) return [];
     const label = createElement("b", {}, `${names.length} ${state}: `);
