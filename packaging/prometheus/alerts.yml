@@ -224,6 +224,13 @@ groups:
         annotations:
           summary: Producer {{ printf "%q" $labels.producer }} was steady, but now applies no rows.
 
+      - alert: NeurocutInputsFilling
+        expr: max by (job) (neurocut_used_input_ratio) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over a quarter of the inputs are in use, so many new values inherit the score of another.
+
       - alert: NeurocutTrainingPaused
         expr: max by (job) (neurocut_training_is_paused + neurocut_paused_producers) > 0
         for: 1h

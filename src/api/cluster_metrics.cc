@@ -5,6 +5,7 @@
 
 #include "api/data_metrics.h"
 #include "api/guard_status.h"
+#include "api/input_usage.h"
 #include "api/node_health.h"
 #include "plan/placement.h"
 
@@ -147,6 +148,10 @@ void AppendClusterMetrics(const runtime::StatusReply& status, const runtime::Top
   if (status.guards) AppendGuardMetrics(*status.guards, families);
   if (!status.report) return;
   AddStepMetrics(*status.report, families);
+  if (const auto used_share = EstimateUsedInputShare(*status.report, topology)) {
+    AddValue("used_input_ratio", "Estimated share of the connected inputs that have been trained.",
+             *used_share, families);
+  }
   AppendProducerMetrics(*status.report, families);
   AddHealthMetrics(*status.report, topology, families);
   AddServerMetrics(*status.report, topology, families);

@@ -4,6 +4,8 @@
 #include <numeric>
 
 #include "api/data_metrics.h"
+#include "api/input_usage.h"
+#include "model/input_usage.h"
 #include "runtime/traffic_counters.h"
 
 namespace neurocut::api {
@@ -133,7 +135,7 @@ Json DescribeAbsentValues(const wire::FieldCounts& recent, const wire::FieldCoun
 }  // namespace
 
 void AddDataStatus(const wire::ClusterReport& report, const model::ModelSettings& settings,
-                   Json& status) {
+                   const runtime::Topology& topology, Json& status) {
   const wire::TrafficCounts& earlier = report.traffic().earlier();
   wire::TrafficCounts recent = report.traffic().total();
   runtime::AddTrafficCounts(earlier, -1, recent);
@@ -147,6 +149,14 @@ void AddDataStatus(const wire::ClusterReport& report, const model::ModelSettings
                                      "score", warnings)},
       {"train", DescribeAbsentValues(recent.trained_fields(), earlier.trained_fields(), names,
                                      "train", warnings)}};
+  const std::optional<double> used_share = EstimateUsedInputShare(report, topology);
+  status["used_input_share"] = used_share ? Json(*used_share) : Json();
+  if (used_share > model::kMaxUsedInputShare) {
+    warnings.push_back(fmt::format(
+        "{:.0f}% of the inputs are in use, so that share of new values inherits the score of "
+        "another; draft a model with more neurons",
+        100 * *used_share));
+  }
   status["data_warnings"] = std::move(warnings);
 }
 

@@ -100,7 +100,7 @@ void AppendStatusReply(const runtime::StatusReply& reply, const HttpServerOption
   json["guards"] = reply.guards ? DescribeGuards(*reply.guards) : Json();
   if (reply.report) {
     AddClusterReport(*reply.report, topology, json);
-    AddDataStatus(*reply.report, options.settings, json);
+    AddDataStatus(*reply.report, options.settings, topology, json);
   } else {
     json["phase"] = "unknown";
     json["detail"] = "no coordinator answers";

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/input_usage.h"
 #include "state/checkpoint_retention.h"
 
 namespace neurocut::roles {
@@ -106,6 +107,9 @@ void ServerStorage::FillStatus(wire::ServerStatus& status) const {
     report.set_connection_count(replica_.partition().connection_count());
     report.set_parameter_bytes(replica_.partition().GetMemoryBytes() +
                                export_source_.GetMemoryBytes());
+    const engine::InputUsage usage = engine::SampleInputUsage(replica_.partition());
+    report.set_sampled_input_count(usage.sampled_count);
+    report.set_used_input_count(usage.used_count);
   }
   status.mutable_sync()->set_is_following(synchronizer_.is_following());
   rollback_.FillStatus(status);

@@ -46,6 +46,8 @@ tests:
         values: 0+100x60
       - series: 'neurocut_log_loss{job="neurocut"}'
         values: 0.1x30 0.12x29
+      - series: 'neurocut_used_input_ratio{job="neurocut"}'
+        values: 0.24x60
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 1h
@@ -103,6 +105,8 @@ tests:
         values: 7x60
       - series: 'neurocut_log_loss{job="neurocut"}'
         values: 0.1x30 0.5x29
+      - series: 'neurocut_used_input_ratio{job="neurocut"}'
+        values: 0.26x60
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 55m
@@ -118,6 +122,7 @@ tests:
           - {labels: '{alertname="NeurocutNoSpareController"}', value: 1}
           - {labels: '{alertname="NeurocutCheckpointStalled"}', value: 1}
           - {labels: '{alertname="NeurocutLossRising"}', value: 1}
+          - {labels: '{alertname="NeurocutInputsFilling"}', value: 1}
 
   - name: healthy producers fire no alert at any time
     interval: 1m
