@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <span>
 
 #include "base/bytes.h"
@@ -20,19 +21,37 @@ constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 constexpr double kMaxFieldWeight = 16;
 constexpr size_t kMaxCrossCount = 4096;
 constexpr size_t kMaxFieldsPerCross = 4;
+// The shortest decimal text of the largest float32 is slightly above it.
+constexpr double kMaxFloat = 3.4028235e38;
 
 float ReadWeight(TomlReader& reader, const std::string& table) {
   return reader.ReadNumber(table + ".weight", 0, kMaxFieldWeight).value_or(1);
 }
 
-FieldEncoding ReadFieldEncoding(TomlReader& reader, const std::string& table) {
-  // The shortest decimal text of the largest float32 is slightly above it.
-  constexpr double kMaxQuantile = 3.4028235e38;
+CommonValue ReadCommonValue(TomlReader& reader, const std::string& table, bool is_numeric) {
+  const std::string key = table + ".value";
+  reader.RequireKey(key);
+  CommonValue common{.weight = ReadWeight(reader, table)};
+  if (is_numeric) {
+    common.value = static_cast<float>(reader.ReadNumber(key, -kMaxFloat, kMaxFloat).value_or(0));
+  } else {
+    common.value = reader.ReadString(key).value_or("");
+  }
+  return common;
+}
+
+FieldEncoding ReadFieldEncoding(TomlReader& reader, const std::string& table,
+                                const FeatureSettings& features) {
   reader.RequireKey(table + ".field");
   FieldEncoding encoding{reader.ReadString(table + ".field").value_or(""),
                          ReadWeight(reader, table)};
-  if (const auto numbers = reader.ReadNumbers(table + ".quantiles", -kMaxQuantile, kMaxQuantile)) {
+  if (const auto numbers = reader.ReadNumbers(table + ".quantiles", -kMaxFloat, kMaxFloat)) {
     encoding.quantiles.assign(numbers->begin(), numbers->end());
+  }
+  if (reader.HasKey(table + ".common")) {
+    const bool is_numeric =
+        std::ranges::find(features.numeric, encoding.field) != features.numeric.end();
+    encoding.common = ReadCommonValue(reader, table + ".common", is_numeric);
   }
   return encoding;
 }
@@ -45,6 +64,35 @@ Status ValidateQuantiles(const std::vector<float>& quantiles, bool is_numeric) {
   }
   if (quantiles.front() == quantiles.back()) return MakeError(kInvalid, "all quantiles are equal");
   return OkStatus();
+}
+
+Status ValidateCommonValue(const FeatureSettings& features, const FieldEncoding& encoding) {
+  if (!encoding.common) return OkStatus();
+  const auto timestamps = std::span(features.categorical).last(features.timestamp_count);
+  if (!encoding.quantiles.empty() ||
+      std::ranges::find(timestamps, encoding.field) != timestamps.end()) {
+    return MakeError(kInvalid,
+                     "a timestamp or a field with quantiles has no common value; remove it");
+  }
+  const std::string* const text = std::get_if<std::string>(&encoding.common->value);
+  if (text == nullptr) return OkStatus();
+  std::string buffer;
+  std::string_view category = *text;
+  if (features.IsCanonical(encoding.field)) {
+    ASSIGN_OR_RETURN(
+        category, CanonicalizeCategory(*text, buffer, GetCategoryRules(features, encoding.field)));
+  }
+  return category.empty() ? MakeError(kInvalid, "common.value is a missing value") : OkStatus();
+}
+
+// Returns the key with a leading comma, or an empty text.
+std::string FormatCommonValue(const std::optional<CommonValue>& common) {
+  if (!common) return "";
+  const std::string* const text = std::get_if<std::string>(&common->value);
+  return fmt::format(
+      ", common = {{value = {}, weight = {}}}",
+      text != nullptr ? QuoteTomlString(*text) : FormatTomlFloat(std::get<float>(common->value)),
+      FormatTomlFloat(common->weight));
 }
 
 }  // namespace
@@ -70,7 +118,7 @@ std::optional<FeatureSettings> ReadFeatureSettings(TomlReader& reader, uint32_t 
       reader.ReadInteger("features.linear_inputs", 0, kMaxNeuronCount).value_or(0);
   features.encodings.resize(reader.CountTables("features.encodings"));
   for (size_t index = 0; FieldEncoding & encoding : features.encodings) {
-    encoding = ReadFieldEncoding(reader, fmt::format("features.encodings[{}]", index++));
+    encoding = ReadFieldEncoding(reader, fmt::format("features.encodings[{}]", index++), features);
   }
   features.crosses.resize(reader.CountTables("features.crosses"));
   for (size_t index = 0; FieldCross & cross : features.crosses) {
@@ -107,10 +155,13 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
     if (used_names.insert(name).second) return OkStatus();
     return MakeError(kInvalid, "{} names \"{}\" twice", key, name);
   };
-  for (const auto& [name, weight, quantiles] : features.encodings) {
+  for (const FieldEncoding& encoding : features.encodings) {
+    const std::string& name = encoding.field;
+    const std::string context = fmt::format("features.encodings, field \"{}\"", name);
     RETURN_IF_ERROR(use_name("features.encodings", name));
-    RETURN_IF_ERROR(AddContext(ValidateQuantiles(quantiles, is_numeric_by_name[name]),
-                               fmt::format("features.encodings, field \"{}\"", name)));
+    RETURN_IF_ERROR(
+        AddContext(ValidateQuantiles(encoding.quantiles, is_numeric_by_name[name]), context));
+    RETURN_IF_ERROR(AddContext(ValidateCommonValue(features, encoding), context));
   }
   used_names.clear();
   const auto categories =
@@ -145,7 +196,9 @@ CategoryRules GetCategoryRules(const FeatureSettings& features, const std::strin
 
 double SumFieldWeights(const FeatureSettings& features) {
   double sum = features.categorical.size() + features.numeric.size();
-  for (const FieldEncoding& encoding : features.encodings) sum += encoding.weight - 1.0;
+  for (const FieldEncoding& encoding : features.encodings) {
+    sum += (encoding.common ? encoding.common->weight : encoding.weight) - 1.0;
+  }
   return sum;
 }
 
@@ -163,9 +216,10 @@ std::string FormatEncodingKeys(const FeatureSettings& features) {
   }
   if (!features.encodings.empty()) {
     text += "encodings = [\n";
-    for (const auto& [name, weight, quantiles] : features.encodings) {
+    for (const auto& [name, weight, quantiles, common] : features.encodings) {
       text += fmt::format(
-          "  {{field = {}, weight = {}{}}},\n", QuoteTomlString(name), FormatTomlFloat(weight),
+          "  {{field = {}, weight = {}{}{}}},\n", QuoteTomlString(name), FormatTomlFloat(weight),
+          FormatCommonValue(common),
           quantiles.empty()
               ? ""
               : ", quantiles = " + FormatTomlArray(quantiles, FormatTomlFloat, SIZE_MAX));
@@ -212,9 +266,15 @@ void AppendEncodingFingerprint(const FeatureSettings& features, std::string& byt
   if (std::ranges::max(counts) == 0) return;
   bytes += "encodings";
   AppendValue(bytes, counts);
-  for (const auto& [name, weight, quantiles] : features.encodings) {
+  for (const auto& [name, weight, quantiles, common] : features.encodings) {
     AppendValue(bytes, HashBytes(ViewBytes(quantiles), HashBytes(name)));
     AppendValue(bytes, weight);
+    if (!common) continue;
+    const std::string* const text = std::get_if<std::string>(&common->value);
+    bytes += "common";
+    AppendValue(bytes, text != nullptr ? HashBytes(*text)
+                                       : std::bit_cast<uint32_t>(std::get<float>(common->value)));
+    AppendValue(bytes, common->weight);
   }
   for (const auto& [names, weight] : features.crosses) {
     uint64_t hash = 0;

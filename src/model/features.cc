@@ -32,6 +32,17 @@ uint64_t HashBucket(const Field& field, double value) {
   return HashBytes(ViewBytes(bucket), field.seed);
 }
 
+uint64_t HashCommonValue(const Field& field, const CommonValue& common) {
+  if (field.is_numeric) return HashBucket(field, std::get<float>(common.value));
+  std::string buffer;
+  return HashBytes(CanonicalizeText(field, std::get<std::string>(common.value), buffer).value(),
+                   field.seed);
+}
+
+float GetWeight(const Field& field, uint64_t hash) {
+  return hash == field.common_hash ? field.common_weight : field.weight;
+}
+
 }  // namespace
 
 StatusOr<std::string_view> CanonicalizeText(const Field& field, std::string_view text,
@@ -61,10 +72,13 @@ FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_c
   add_fields(features.categorical, false);
   for (Field& field : std::span(fields_).last(features.timestamp_count)) field.is_timestamp = true;
   add_fields(features.numeric, true);
-  for (const auto& [name, weight, quantiles] : features.encodings) {
+  for (const auto& [name, weight, quantiles, common] : features.encodings) {
     Field& field = fields_[field_indices_.at(name)];
     field.weight = weight;
     if (!quantiles.empty()) field.scale.emplace(quantiles);
+    if (!common) continue;
+    field.common_hash = HashCommonValue(field, *common);
+    field.common_weight = common->weight;
   }
   for (const auto& [names, weight] : features.crosses) {
     Cross& cross = crosses_.emplace_back(Cross{.weight = weight});
@@ -95,7 +109,7 @@ inline void FeatureEncoder::SetCrossKey(const Field& field, uint64_t hash, Parti
 void FeatureEncoder::AddCanonicalCategory(const Field& field, std::string_view text,
                                           PartialRow& row) const {
   const uint64_t hash = HashBytes(text, field.seed);
-  AddConnectedInput(hash, field.weight, row);
+  AddConnectedInput(hash, GetWeight(field, hash), row);
   SetCrossKey(field, hash, row);
 }
 
@@ -122,7 +136,7 @@ Status FeatureEncoder::ParseAndAddText(const Field& field, std::string_view text
 void FeatureEncoder::AddNumber(const Field& field, double value, PartialRow& row) const {
   if (!field.scale) {
     const uint64_t hash = HashBucket(field, value);
-    AddConnectedInput(hash, field.weight, row);
+    AddConnectedInput(hash, GetWeight(field, hash), row);
     return SetCrossKey(field, hash, row);
   }
   const auto [position, tied_share] = field.scale->FindPoint(value);

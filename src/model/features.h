@@ -29,6 +29,9 @@ struct Field {
   uint64_t seed = 0;  // XXH3_64 of the name.
   float weight = 1;
   std::optional<QuantileScale> scale;
+  // The category or bucket with this hash has common_weight instead of weight.
+  std::optional<uint64_t> common_hash;
+  float common_weight = 1;
   bool is_canonical = false;  // See FeatureSettings::IsCanonical.
   bool is_verbatim = false;
   CategoryRules category_rules;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/ids.h"
@@ -14,10 +15,17 @@
 
 namespace neurocut::model {
 
+// A value that nearly all rows have. Its input acts like a bias, so it gets a weight of its own.
+struct CommonValue {
+  std::variant<std::string, float> value;  // A category, or a number that stands for its bucket.
+  float weight = 1;
+};
+
 struct FieldEncoding {
   std::string field;
-  float weight = 1;              // Multiplies the values of the field's inputs.
-  std::vector<float> quantiles;  // Empty, or see model/quantile_scale.h.
+  float weight = 1;                   // Multiplies the values of the field's inputs.
+  std::vector<float> quantiles;       // Empty, or see model/quantile_scale.h.
+  std::optional<CommonValue> common;  // Not for a timestamp, nor with quantiles.
 };
 
 struct FieldCross {

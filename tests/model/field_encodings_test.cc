@@ -108,12 +108,40 @@ TEST_F(FieldEncodingTest, AnExportKeepsEverySetting) {
   EXPECT_EQ(HashSettings(exported.settings), HashSettings(settings_));
 }
 
+TEST(FeatureSettingsTest, EachSpellingOfACommonValueGetsItsWeightAlsoAfterAnExport) {
+  const auto network = ParseModel(R"(encodings = [
+      {field = "shop", weight = 2, common = {value = "True", weight = 0.25}},
+      {field = "amount", weight = 3, common = {value = 0.1, weight = 0.75}}])")
+                           .value();
+  const ModelSettings settings =
+      ParseModelFile(FormatModelFile({.settings = network->settings()})).value().settings;
+  EXPECT_EQ(HashSettings(settings), HashSettings(network->settings()));
+  EXPECT_EQ(settings.inputs_per_row, 1);
+  const FeatureEncoder encoder(*settings.features, settings.input_count());
+  const auto sum_inputs = [&](std::string_view shop, double amount) {
+    PartialRow row;
+    RowBatch rows;
+    EXPECT_TRUE(encoder.AddText(*encoder.FindField("shop"), shop, row).ok());
+    encoder.AddNumber(*encoder.FindField("amount"), amount, row);
+    encoder.FinishRow(row, rows);
+    return rows.GetRow(0).front().value + rows.GetRow(0).back().value;
+  };
+  EXPECT_EQ(sum_inputs("true", 0.1), 0.25 + 0.75);
+  EXPECT_EQ(sum_inputs("t", 5), 0.25 + 3);
+  EXPECT_EQ(sum_inputs("false", 0.101), 2 + 0.75);
+}
+
 TEST(FeatureSettingsTest, EachKeyChangesTheFingerprint) {
   std::set<uint64_t> fingerprints;
   for (const std::string& keys : std::vector<std::string>{
            "", "timestamps = ['time']", "linear_inputs = 5",
            "encodings = [{field = 'shop', weight = 1.1}]",
            "encodings = [{field = 'shop', weight = 1.2}]", "encodings = [{field = 'amount'}]",
+           "encodings = [{field = 'shop', common = {value = 'a'}}]",
+           "encodings = [{field = 'shop', common = {value = 'b'}}]",
+           "encodings = [{field = 'shop', common = {value = 'b', weight = 0.1}}]",
+           "encodings = [{field = 'amount', common = {value = 0}}]",
+           "encodings = [{field = 'amount', common = {value = 1}}]",
            "encodings = [{field = 'amount', " + FormatQuantiles() + "}]",
            "crosses = [{fields = ['shop', 'amount']}]",
            "crosses = [{fields = ['shop', 'amount'], weight = 2}]",
@@ -143,6 +171,16 @@ TEST(FeatureSettingsTest, ErrorsNameTheEntry) {
            {"encodings = [{field = 'shop', " + FormatQuantiles() + "}]", "not numeric"},
            {"encodings = [{field = 'amount', quantiles = [1, 2]}]", "29 numbers"},
            {"encodings = [{field = 'amount', quantiles = [nan]}]", "quantiles[0] is nan"},
+           {"encodings = [{field = 'shop', common = {weight = 1}}]", "common.value is missing"},
+           {"encodings = [{field = 'shop', common = {value = 'null'}}]", "is a missing value"},
+           {"encodings = [{field = 'shop', common = {value = '1.10'}}]", "features.decimal"},
+           {"encodings = [{field = 'shop', common = {value = 1}}]", "encodings[0].common.value"},
+           {"encodings = [{field = 'amount', common = {value = '1'}}]",
+            "encodings[0].common.value"},
+           {"encodings = [{field = 'shop', common = 1}]", "encodings[0].common"},
+           {"encodings = [{field = 'shop', common = {value = 'a', wait = 1}}]", "wait"},
+           {"encodings = [{field = 'amount', common = {value = 1}, " + FormatQuantiles() + "}]",
+            "has no common value"},
            {"crosses = [{fields = ['shop']}]", "length of features.crosses[0].fields"},
            {"crosses = [{fields = ['shop', 'city']}]", "\"city\", which is no field"}}) {
     EXPECT_THAT(GetMessage(ParseModel(keys).status()), HasSubstr(expected)) << keys;

@@ -79,6 +79,12 @@ class ExactEncoder:
             return number
         return {"t": "true", "f": "false"}.get(text, text) if is_strict else text
 
+    def _hash_value(self, name, value, seed):
+        if name in self._features["numeric"]:
+            (bits,) = struct.unpack("<Q", struct.pack("<d", value + 0.0))  # Maps -0 to 0.
+            return hash_bytes(struct.pack("<Q", bits >> 50), seed)
+        return hash_bytes(self._canonicalize_category(name, value).encode(), seed)
+
     def _append_field(self, name, value, inputs):
         """Appends triples of an id range, a hash and a value. Returns the field's cross key."""
         seed = hash_bytes(name.encode())
@@ -104,10 +110,10 @@ class ExactEncoder:
             keys = [hash_part(WEEKDAY, time.weekday())]
             if ":" in value:
                 keys.append(hash_part(HOUR, time.hour))
-        elif name in self._features["numeric"]:
-            (bits,) = struct.unpack("<Q", struct.pack("<d", value + 0.0))  # Maps -0 to 0.
-            keys = [hash_bytes(struct.pack("<Q", bits >> 50), seed)]
         else:
-            keys = [hash_bytes(self._canonicalize_category(name, value).encode(), seed)]
+            keys = [self._hash_value(name, value, seed)]
+            common = encoding.get("common")
+            if common and keys == [self._hash_value(name, common["value"], seed)]:
+                weight = common["weight"]
         inputs += [(self._connected_inputs, key, weight) for key in keys]
         return keys[-1]
