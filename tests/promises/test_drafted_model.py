@@ -29,6 +29,7 @@ def generate_content(generator, row_count):
             "tip": generator.choice([0, 0, 0.1, round(generator.random(), 2)]),
         }
         rows.append({name: value for name, value in row.items() if generator.random() < 0.9})
+        rows[-1]["check"] = "failed" if hour == 0 else "passed" if hour > 1 else None
         logit = -3 + 2 * ((shop < 3) == (amount < 20)) + (hour < 6)
         labels.append(int(generator.random() < 1 / (1 + math.exp(-logit))))
     return Content("transactions", rows, labels, is_valid=True)
@@ -45,7 +46,7 @@ def directory(tmp_path_factory):
 def model_file(directory):
     content = generate_content(random.Random(1), 2000)
     with (directory / "rows.csv").open("w") as stream:
-        writer = csv.DictWriter(stream, ["shop", "time", "amount", "tip", "label"])
+        writer = csv.DictWriter(stream, ["shop", "time", "amount", "tip", "check", "label"])
         writer.writeheader()
         for row, label in zip(content.rows, content.labels, strict=True):
             writer.writerow(row | {"label": label})
@@ -53,6 +54,7 @@ def model_file(directory):
     features = tomllib.loads(text)["features"]
     assert features["timestamps"] == ["time"]
     assert features["crosses"][0]["fields"] == ["shop", "amount"]
+    assert features["encodings"][-1]["common"]["value"] == "passed"
     # Small enough to replay in Python, and for inputs to collide.
     text = re.sub(r"linear_inputs = \d+", "linear_inputs = 100", text)
     (directory / "model.toml").write_text(re.sub(r"neurons = \d+", "neurons = 300", text))

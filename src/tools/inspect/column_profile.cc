@@ -8,6 +8,7 @@
 #include <cmath>
 #include <random>
 
+#include "base/bytes.h"
 #include "base/thread_pool.h"
 #include "model/categories.h"
 #include "model/features.h"
@@ -15,7 +16,9 @@
 #include "model/timestamps.h"
 #include "tools/file_training/prediction_metrics.h"
 #include "tools/inspect/column_type.h"
+#include "tools/inspect/value_sample.h"
 #include "tools/tables/cell_text.h"
+#include "tools/tables/label_run_limits.h"
 #include "tools/tables/spelling_counter.h"
 
 namespace neurocut::tools {
@@ -49,6 +52,21 @@ bool IsFormattedNumber(std::string_view text) {
                                       std::string_view("0123456789.+- ").contains(byte);
                              }) &&
          text.find_first_of(kMarks) != std::string_view::npos;
+}
+
+bool HasDotBetweenDigits(std::string_view text) {
+  for (size_t index = 1; index + 1 < text.size(); ++index) {
+    if (text[index] == '.' && absl::ascii_isdigit(text[index - 1]) &&
+        absl::ascii_isdigit(text[index + 1]))
+      return true;
+  }
+  return false;
+}
+
+// The result may refer to either argument. A text that a model refuses stays as it is.
+std::string_view GetCategory(std::string_view text, std::string& buffer) {
+  if (model::IsTriviallyCanonical(text)) return text;
+  return model::CanonicalizeCategory(text, buffer, {.maps_boolean_letters = true}).value_or(text);
 }
 
 uint32_t EncodeTime(std::string_view text) {
@@ -122,6 +140,7 @@ class Profiler {
   Status AddRow(const TableRow& row) {
     ++profile_.row_count;
     profile_.positive_count += row.label;
+    label_runs_.AddRow(row.label);
     SampleRow sample_row{generator_(), row.label};
     const bool is_sampled =
         sample_.size() < GetSampleCapacity() || sample_row.priority < sample_.front().priority;
@@ -174,6 +193,7 @@ class Profiler {
       std::vector<SampleCell> cells = ExtractColumn(sample_, index);
       column.exact = ComputeKeyStatistics(cells, &CellKeys::exact);
       column.bucketed = ComputeKeyStatistics(cells, &CellKeys::bucketed);
+      SummarizeValues(states_[index].values, column);
       column.sample.resize(cells.size());
       std::ranges::transform(cells, column.sample.begin(), &SampleCell::keys);
       if (column.has_only_integers) {
@@ -181,6 +201,7 @@ class Profiler {
       }
     });
     for (const SampleRow& row : sample_) profile_.sample_labels.push_back(row.label);
+    profile_.run_limits = label_runs_.DeriveLimits();
     return std::move(profile_);
   }
 
@@ -191,6 +212,7 @@ class Profiler {
     std::optional<double> last_unix_seconds;
     std::optional<std::string> first_other_text;
     SpellingCounter spellings;
+    ValueSample values;
   };
 
   size_t GetSampleCapacity() const {
@@ -211,10 +233,31 @@ class Profiler {
   CellKeys EncodeCell(std::string_view text, std::optional<double> number) const {
     const model::Field& field = encoder_.fields().front();
     std::string buffer;
-    const std::string_view category = model::CanonicalizeCategory(text, buffer).value_or(text);
-    return {.exact = encoder_.EncodeCategorical(field, category),
+    return {.exact = encoder_.EncodeCategorical(field, GetCategory(text, buffer)),
             .bucketed = number ? encoder_.EncodeNumeric(field, *number) : kAbsentKey,
             .number = number.value_or(0)};
+  }
+
+  void SummarizeValues(const ValueSample& values, ColumnProfile& column) const {
+    ValueStatistics& statistics = column.values;
+    if (statistics.present_count == 0) return;
+    // The sample of rows is exact for a small file, and otherwise a lower bound.
+    const uint64_t sampled_count = column.exact.distinct_count;
+    statistics.distinct_count =
+        sample_.size() == profile_.row_count
+            ? sampled_count
+            : std::max(sampled_count,
+                       std::min(values.EstimateDistinctCount(), statistics.present_count));
+    // Only the sample of rows is sure to hold a frequent value.
+    statistics.rows_per_value =
+        static_cast<double>(column.exact.present_count) / std::max<uint64_t>(sampled_count, 1);
+    if (sample_.size() < profile_.row_count) {
+      statistics.rows_per_value =
+          std::max(statistics.rows_per_value, values.EstimateRowsPerValue());
+    }
+    const std::string& text = values.majority_text();
+    statistics.majority_text = has_decimal_comma_ ? ReplaceDecimalComma(text).value_or(text) : text;
+    statistics.majority_key = EncodeCell(text, std::nullopt).exact;
   }
 
   // Updates the statistics that cover every row. The cell is not absent.
@@ -222,7 +265,16 @@ class Profiler {
                  uint64_t line_number) {
     ColumnProfile& column = profile_.columns[index];
     ColumnState& state = states_[index];
+    std::string buffer;
+    const std::string_view category = GetCategory(text, buffer);
+    column.has_fraction =
+        column.has_fraction || (category.contains('.') && ParseCellNumber(category, false));
+    if (!category.empty()) {
+      ++column.values.present_count;
+      state.values.AddValue(HashBytes(category), text);
+    }
     if (!number) {
+      column.has_dotted_code = column.has_dotted_code || HasDotBetweenDigits(text);
       if (column.text_count++ == 0) column.first_text_line_number = line_number;
       column.decimal_comma_count += text.contains(',') && ParseCellNumber(text, true);
       column.formatted_number_count += IsFormattedNumber(text);
@@ -273,6 +325,7 @@ class Profiler {
   absl::flat_hash_map<std::string, size_t> indices_;
   std::vector<ColumnState> states_;
   std::vector<SampleRow> sample_;  // A heap.
+  LabelRunProfile label_runs_;
   TableProfile profile_;
 };
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "model/label_run.h"
 #include "tools/inspect/integer_statistics.h"
 #include "tools/tables/table_reader.h"
 
@@ -30,6 +31,16 @@ struct KeyStatistics {
   // Of predicting each half of the sample from the other half's label rate for each key. Absent if
   // either label is too rare.
   std::optional<double> auc;
+};
+
+// Of a column's categories in all rows. See ValueSample for the errors.
+struct ValueStatistics {
+  uint64_t present_count = 0;
+  uint64_t distinct_count = 0;
+  double rows_per_value = 1;
+  // The value of more than half of the present cells, or else an arbitrary one.
+  std::string majority_text;
+  uint32_t majority_key = kAbsentKey;  // Its CellKeys::exact.
 };
 
 // Evidence on whether a column holds points in time.
@@ -60,8 +71,10 @@ struct ColumnProfile {
   uint64_t decimal_comma_count = 0;     // Texts that --decimal-comma would make numbers.
   uint64_t formatted_number_count = 0;  // Texts such as $5, 12% or 1.234,50.
   uint64_t first_text_line_number = 0;
-  uint64_t long_number_count = 0;                 // Of 10 or more digits, whatever their sign.
-  bool has_nested_value = false;                  // A JSON object or array.
+  bool has_fraction = false;       // A category such as 1.1, with a dot whatever the options.
+  bool has_dotted_code = false;    // A text such as 1.2.3 or V57.1.
+  uint64_t long_number_count = 0;  // Of 10 or more digits, whatever their sign.
+  bool has_nested_value = false;   // A JSON object or array.
   std::optional<std::string> spelling_collision;  // SpellingCounter::DescribeCollision.
   TimeStatistics times;
   bool has_only_integers = true;  // In any spelling, such as 1002.0.
@@ -70,6 +83,7 @@ struct ColumnProfile {
   bool has_fall = false;
   double min_number = std::numeric_limits<double>::infinity();
   double max_number = -std::numeric_limits<double>::infinity();
+  ValueStatistics values;
   IntegerStatistics integers;    // Of the sample, if has_only_integers.
   KeyStatistics exact;           // As a categorical field.
   KeyStatistics bucketed;        // As a numeric field.
@@ -79,6 +93,7 @@ struct ColumnProfile {
 struct TableProfile {
   uint64_t row_count = 0;
   uint64_t positive_count = 0;
+  model::LabelRunLimits run_limits{};
   std::vector<ColumnProfile> columns;  // Without the label, in the order of first appearance.
   std::vector<uint8_t> sample_labels;  // Of a uniform sample of the rows.
   std::vector<std::string> notes;      // From TableReader::ReportSummary.

@@ -10,6 +10,7 @@ namespace neurocut::tools {
 namespace {
 
 constexpr uint64_t kMaxCodeDistinctCount = 32;
+constexpr double kMinRepeatedRowsPerValue = 1.25;
 // A smaller share of text cells is damage to a numeric column, and does not make it categorical.
 constexpr double kMaxStrayTextShare = 0.01;
 // Limits for IntegerStatistics.
@@ -29,7 +30,12 @@ constexpr double kMaxOrderedDistanceShare = 0.01;
 constexpr uint64_t kMinOrderedChangeCount = 100;
 
 bool HasRepeatedValues(const ColumnProfile& column) {
-  return column.exact.present_count >= 1.25 * column.exact.distinct_count;
+  return column.values.rows_per_value >= kMinRepeatedRowsPerValue;
+}
+
+// The seconds of a busy system repeat in a large file, but rarely in a sample of its rows.
+bool HasRepeatsInSample(const ColumnProfile& column) {
+  return column.exact.present_count >= kMinRepeatedRowsPerValue * column.exact.distinct_count;
 }
 
 bool HasFrequentValues(const ColumnProfile& column) {
@@ -124,7 +130,7 @@ bool IsTimestampColumn(const ColumnProfile& column) {
   if (column.integers.label_continuity.value_or(1) < kContinuityTolerance) return false;
   const TimeStatistics& times = column.times;
   return FollowsRowOrder(times) ||
-         (!HasRepeatedValues(column) &&
+         (!HasRepeatsInSample(column) &&
           times.max_seconds - times.min_seconds <= kMaxUnorderedSpanSeconds);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "model/features.h"
 #include "tools/inspect/field_effects.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kMinQuantileValueCount = 100;
 // Keeps a draft within the size limit of a model file.
 constexpr size_t kMaxQuantileFieldCount = 1000;
+constexpr size_t kMaxCommonValueBytes = 100;
 constexpr size_t kMaxThreadCount = 8;
 
 float RoundWeight(double weight) {
@@ -49,6 +51,25 @@ KeyColumn AssignCrossKeys(const DraftedField& field, std::span<const float> quan
   return AssignKeys(values);
 }
 
+// Returns nullopt if a model file cannot name the value of the rows with `common_key`.
+std::optional<model::CommonValue> FindCommonValue(const DraftedField& field, const KeyColumn& keys,
+                                                  uint32_t common_key) {
+  if (common_key == 0 || field.kind == FieldKind::kTimestamp) return std::nullopt;
+  const CellKeys& cell =
+      field.column->sample[std::ranges::find(keys.keys, common_key) - keys.keys.begin()];
+  if (field.kind == FieldKind::kNumeric) {
+    const auto number = static_cast<float>(cell.number);
+    return std::isfinite(number) ? std::optional(model::CommonValue{number}) : std::nullopt;
+  }
+  const ValueStatistics& values = field.column->values;
+  std::string buffer;
+  if (values.majority_key != cell.exact || values.majority_text.size() > kMaxCommonValueBytes ||
+      !model::CanonicalizeCategory(values.majority_text, buffer).ok()) {
+    return std::nullopt;
+  }
+  return model::CommonValue{values.majority_text};
+}
+
 }  // namespace
 
 model::FeatureSettings DraftEncodings(std::span<const DraftedField> fields,
@@ -73,11 +94,18 @@ model::FeatureSettings DraftEncodings(std::span<const DraftedField> fields,
   });
 
   const FieldEffects effects = EstimateFieldEffects(columns, labels, threads);
-  for (size_t index = 0; model::FieldEncoding & encoding : features.encodings) {
-    const auto [weight, match_probability] = effects.fields[index++];
+  for (size_t index = 0; index < fields.size(); ++index) {
+    model::FieldEncoding& encoding = features.encodings[index];
+    const auto [weight, match_probability, common_key, rare_weight] = effects.fields[index];
     // With quantiles, the encoder discounts frequent values itself.
-    encoding.weight =
-        RoundWeight(encoding.quantiles.empty() ? weight * (1 - match_probability) : weight);
+    if (!encoding.quantiles.empty()) {
+      encoding.weight = RoundWeight(weight);
+      continue;
+    }
+    encoding.weight = RoundWeight(weight * (1 - match_probability));
+    encoding.common = FindCommonValue(fields[index], columns[index], common_key);
+    if (encoding.common)
+      encoding.common->weight = std::exchange(encoding.weight, RoundWeight(rare_weight));
   }
   for (const auto& [first_index, second_index, weight] : effects.pairs) {
     features.crosses.push_back(

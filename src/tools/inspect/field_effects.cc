@@ -16,6 +16,7 @@ constexpr size_t kMaxPairedFieldCount = 32;
 constexpr size_t kMaxPairCount = 64;
 constexpr double kMinPairZScore = 2.5;
 constexpr double kMaxEffectVariance = 4;
+constexpr double kMinCommonKeyShare = 0.9;
 
 // The first and second derivative of a row's log loss by its logit.
 struct Residual {
@@ -36,8 +37,10 @@ struct Effect {
 };
 
 // Sums the products of the gradients of different rows with one key. Leaving out a row's product
-// with itself keeps a column of rare keys from looking predictive.
-Effect MeasureEffect(const KeyColumn& column, std::span<const Residual> residuals) {
+// with itself keeps a column of rare keys from looking predictive. The rows with `ignored_key`
+// count as absent.
+Effect MeasureEffect(const KeyColumn& column, std::span<const Residual> residuals,
+                     uint32_t ignored_key = 0) {
   struct Sums {
     double row_count = 0;
     double gradient = 0;
@@ -56,6 +59,7 @@ Effect MeasureEffect(const KeyColumn& column, std::span<const Residual> residual
     sums.curvature += curvature;
     sums.squared_curvature += curvature * curvature;
   }
+  sums_by_key[ignored_key] = {};
   Effect effect;
   double gain_per_variance = 1;
   double noise_variance = 1e-9;
@@ -71,6 +75,19 @@ Effect MeasureEffect(const KeyColumn& column, std::span<const Residual> residual
   effect.z_score = effect.gain / std::sqrt(noise_variance);
   effect.variance = std::clamp(effect.gain / gain_per_variance, 0.0, kMaxEffectVariance);
   return effect;
+}
+
+// A field without an effect of its own keeps about half of the weight, for its interactions.
+double ComputeFieldWeight(const Effect& effect) {
+  return std::pow((effect.variance + 0.05) / 0.35, 0.35);
+}
+
+// Returns 0 if there is none.
+uint32_t FindCommonKey(const KeyColumn& column) {
+  std::vector<uint32_t> row_counts(column.key_count);
+  for (const uint32_t key : column.keys) ++row_counts[key];
+  const auto largest = std::ranges::max_element(row_counts);
+  return *largest >= kMinCommonKeyShare * column.keys.size() ? largest - row_counts.begin() : 0;
 }
 
 // Fits a logistic regression on the keys by one Newton step for each column in turn.
@@ -167,9 +184,11 @@ FieldEffects EstimateFieldEffects(std::span<const KeyColumn> columns,
   FieldEffects result;
   for (const KeyColumn& column : columns) {
     const Effect& effect = effects.emplace_back(MeasureEffect(column, residuals));
-    // A field without an effect of its own keeps about half of the weight, for its interactions.
-    result.fields.push_back(
-        {std::pow((effect.variance + 0.05) / 0.35, 0.35), effect.match_probability});
+    FieldEffects::Field& field = result.fields.emplace_back(
+        ComputeFieldWeight(effect), effect.match_probability, FindCommonKey(column));
+    if (field.common_key == 0) continue;
+    // The common key has nearly the base rate, and would hide the variance of the others.
+    field.rare_weight = ComputeFieldWeight(MeasureEffect(column, residuals, field.common_key));
   }
   result.pairs =
       SelectPairs(columns, effects, FitAdditiveModel(columns, labels, base_odds), threads);

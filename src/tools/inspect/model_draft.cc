@@ -7,10 +7,11 @@
 
 #include "api/http/json_text.h"
 #include "model/feature_settings.h"
-#include "model/quantile_scale.h"
+#include "model/guard_settings.h"
 #include "model/toml_string.h"
 #include "tools/inspect/column_type.h"
 #include "tools/inspect/encoding_draft.h"
+#include "tools/inspect/network_draft.h"
 
 namespace neurocut::tools {
 namespace {
@@ -19,10 +20,6 @@ constexpr double kMinLeakAuc = 0.99;
 constexpr double kMinRowIdDistinctShare = 0.95;
 // In fewer rows, repeats and disorder can be absent by chance.
 constexpr uint64_t kMinRowIdRowCount = 100;
-constexpr uint64_t kMinConnectedInputCount = 100'000;
-constexpr uint64_t kMaxConnectedInputCount = 2'000'000;
-constexpr uint64_t kInputsPerValue = 20;
-constexpr uint64_t kLinearInputCount = 1'000'000;
 // More numbers are quantities, even if 1.1 and 1.10 differ in their labels.
 constexpr uint64_t kMaxVersionNumberCount = 100;
 
@@ -46,7 +43,7 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
     return "it holds JSON objects or arrays; give each value its own key";
   if (column.number_count + column.text_count == 0 && !column.spelling_collision)
     return "it has no values";
-  if (exact.distinct_count == 1 && column.number_count + column.text_count == row_count &&
+  if (column.values.distinct_count == 1 && column.number_count + column.text_count == row_count &&
       !column.spelling_collision) {
     return "it has one value only";
   }
@@ -63,7 +60,8 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
   }
   if (exact.present_count < kMinRowIdRowCount) return "";
   const bool is_numeric = ChooseColumnType(column).is_numeric;
-  if (!is_numeric && exact.distinct_count >= kMinRowIdDistinctShare * exact.present_count) {
+  const double distinct_share = 1 / column.values.rows_per_value;
+  if (!is_numeric && distinct_share >= kMinRowIdDistinctShare) {
     return column.text_count > 0 && HasMostlyNumbers(column)
                ? "it is not numeric, and as text nearly every row has its own value"
                : "nearly every row has its own value, like a row id or a timestamp";
@@ -75,18 +73,26 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
   }
   // Shuffled row numbers. Quantities that fill their range this densely repeat. The sample
   // holds 32-bit hashes, of which a few collide.
-  if (is_numeric && column.text_count == 0 && column.has_only_integers &&
-      exact.distinct_count >= 0.999 * exact.present_count &&
+  if (is_numeric && column.text_count == 0 && column.has_only_integers && distinct_share >= 0.999 &&
       column.max_number - column.min_number < 10.0 * column.number_count) {
     return "every row has its own integer, like a row id";
   }
   return "";
 }
 
-// Each numeric field has three connected inputs, so with many of them the dense layer dominates
-// the cost of a row.
-uint32_t ChooseDenseNeuronCount(std::span<const DraftedField> fields) {
-  return std::ranges::count(fields, FieldKind::kNumeric, &DraftedField::kind) > 64 ? 16 : 32;
+// A model refuses the category 1.10 unless the field is declared, since it may or may not be 1.1.
+void DeclareSpellings(const ColumnProfile& column, model::FeatureSettings& features,
+                      std::vector<std::string>& warnings) {
+  const bool has_fractions = column.has_fraction || !column.has_only_integers;
+  if (column.spelling_collision || (has_fractions && column.has_dotted_code)) {
+    features.verbatim.push_back(column.name);
+    warnings.push_back(fmt::format(
+        "in {}, {}, so it is verbatim; clients must spell its values as the file does",
+        model::QuoteTomlString(column.name),
+        column.spelling_collision.value_or("some values with a dot are codes and not numbers")));
+  } else if (has_fractions) {
+    features.decimal.push_back(column.name);
+  }
 }
 
 Status CheckProfile(const TableProfile& profile) {
@@ -115,8 +121,6 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
   ModelDraft draft;
   std::map<FieldKind, std::string> lines_by_kind;
   std::vector<DraftedField> fields;
-  std::vector<std::string> verbatim_names;
-  uint64_t value_count = 0;
   for (const ColumnProfile& column : profile.columns) {
     const auto [is_numeric, is_uncertain] = ChooseColumnType(column);
     const FieldKind kind = ChooseFieldKind(column);
@@ -146,37 +150,34 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
                       is_numeric ? "quantities" : "ids",
                       is_numeric ? "ids, make it categorical" : "quantities, make it numeric"));
     }
-    if (column.spelling_collision && kind == FieldKind::kCategorical) {
-      verbatim_names.push_back(column.name);
-      draft.warnings.push_back(fmt::format(
-          "in {}, {}, so it is verbatim; clients must spell its values as the file does", name,
-          *column.spelling_collision));
-    }
     fields.push_back({&column, kind});
-    value_count +=
-        kind == FieldKind::kCategorical ? column.exact.distinct_count : model::kQuantileCount;
-    lines += fmt::format("  {},  # {} values\n", name, column.exact.distinct_count);
+    lines += fmt::format("  {},  # {} values\n", name, column.values.distinct_count);
   }
   if (fields.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "the file has no usable column{}{}",
                      draft.warnings.empty() ? "" : "; ", fmt::join(draft.warnings, "; "));
   }
   model::FeatureSettings encodings = DraftEncodings(fields, profile.sample_labels);
-  encodings.verbatim = std::move(verbatim_names);
-  encodings.linear_input_count = kLinearInputCount;
-  const uint64_t connected_input_count =
-      std::clamp(kInputsPerValue * value_count / 100'000 * 100'000, kMinConnectedInputCount,
-                 kMaxConnectedInputCount);
+  model::GuardSettings guards{.run_limits = profile.run_limits};
+  for (const auto& [column, kind] : fields) {
+    if (kind == FieldKind::kCategorical) DeclareSpellings(*column, encodings, draft.warnings);
+    if (column->values.present_count == profile.row_count)
+      guards.required_fields.push_back(column->name);
+  }
+  const NetworkDraft network = DraftNetwork(fields, !encodings.crosses.empty());
+  encodings.linear_input_count = network.linear_input_count;
+  if (!network.warning.empty()) draft.warnings.push_back(network.warning);
   draft.toml_text = fmt::format(
       "# Drafted from {} rows, {} of them positive. Keep only fields that are known when a\n"
       "# transaction is scored. To remove a field, delete each line that names it.\n\n"
       "[features]\ncategorical = [\n{}]\nnumeric = [\n{}]\ntimestamps = [\n{}]\n{}\n"
       "[network]\nneurons = {}\nlayer_shares = [1]  # No sparse hidden layers.\n"
-      "dense_neurons = {}\nseed = 1\n",
+      "dense_neurons = {}\nseed = 1\n{}",
       profile.row_count, profile.positive_count, lines_by_kind[FieldKind::kCategorical],
       lines_by_kind[FieldKind::kNumeric], lines_by_kind[FieldKind::kTimestamp],
-      model::FormatEncodingKeys(encodings), connected_input_count + kLinearInputCount,
-      ChooseDenseNeuronCount(fields));
+      model::FormatEncodingKeys(encodings),
+      network.connected_input_count + network.linear_input_count, network.dense_neuron_count,
+      model::FormatGuardSettings(guards));
   return draft;
 }
 

@@ -1,0 +1,65 @@
+#include "tools/inspect/network_draft.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/input_usage.h"
+#include "model/quantile_scale.h"
+
+namespace neurocut::tools {
+namespace {
+
+constexpr uint64_t kInputCountUnit = 100'000;
+constexpr uint64_t kMinLinearInputCount = 1'000'000;
+// A connected input takes about 330 bytes with 32 dense neurons. So a small model gets room for
+// nearly 30 times its categories, and a large one for twice as many.
+constexpr uint64_t kInputsPerCategoryOfSmallModel = 100;
+constexpr uint64_t kInputsPerQuantile = 20;
+constexpr uint64_t kMaxInputCountOfSmallModel = 2'000'000;
+constexpr uint64_t kInputsPerCategoryOfLargeModel = 7;
+constexpr uint64_t kMaxConnectedInputCount = 16'000'000;
+
+// The dense layer dominates the cost of a row with many numeric fields, each of which has three
+// connected inputs, and the memory of a model with many inputs.
+uint32_t ChooseDenseNeuronCount(std::span<const DraftedField> fields,
+                                uint64_t connected_input_count) {
+  const auto numeric_count = std::ranges::count(fields, FieldKind::kNumeric, &DraftedField::kind);
+  return numeric_count > 64 || connected_input_count > 2 * kMaxInputCountOfSmallModel ? 16 : 32;
+}
+
+}  // namespace
+
+NetworkDraft DraftNetwork(std::span<const DraftedField> fields, bool has_crosses) {
+  uint64_t category_count = 0;
+  uint64_t quantile_count = 0;
+  for (const auto& [column, kind] : fields) {
+    if (kind == FieldKind::kCategorical) {
+      category_count += column->values.distinct_count;
+    } else {
+      quantile_count += model::kQuantileCount;
+    }
+  }
+  const uint64_t small_count = std::min(
+      kInputsPerCategoryOfSmallModel * category_count + kInputsPerQuantile * quantile_count,
+      kMaxInputCountOfSmallModel);
+  const uint64_t large_count = kInputsPerCategoryOfLargeModel * category_count;
+  const uint64_t input_count =
+      std::clamp(std::max(small_count, large_count) / kInputCountUnit * kInputCountUnit,
+                 kInputCountUnit, kMaxConnectedInputCount);
+  NetworkDraft network{.connected_input_count = static_cast<uint32_t>(input_count),
+                       .linear_input_count = static_cast<uint32_t>(
+                           std::max(kMinLinearInputCount, has_crosses ? input_count : 0)),
+                       .dense_neuron_count = ChooseDenseNeuronCount(fields, input_count)};
+  const double used_share = 1 - std::exp(-static_cast<double>(category_count) / input_count);
+  if (used_share > model::kMaxUsedInputShare) {
+    network.warning = fmt::format(
+        "about {} categories will use {:.0f}% of the {} connected inputs, so that many share a "
+        "score; if the servers have the memory, raise network.neurons to {}",
+        category_count, 100 * used_share, input_count, large_count + network.linear_input_count);
+  }
+  return network;
+}
+
+}  // namespace neurocut::tools
