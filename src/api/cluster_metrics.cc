@@ -7,6 +7,7 @@
 #include "api/guard_status.h"
 #include "api/input_usage.h"
 #include "api/node_health.h"
+#include "api/step_delay_status.h"
 #include "plan/placement.h"
 
 namespace neurocut::api {
@@ -118,8 +119,10 @@ void AddServerMetrics(const wire::ClusterReport& report, const runtime::Topology
   };
   // The report lists the nodes in the order of their ids.
   const std::vector<NodeAssessment> assessments = AssessNodes(report, topology);
-  add_family("server_is_slow", "1 if the server is saturated, an outlier, or just left the view.",
+  add_family("server_is_slow", "1 if the server delays steps, is too busy, or just left the view.",
              [&](const wire::NodeReport& node) { return assessments.at(node.node()).is_slow; });
+  add_family("server_tail_delay_seconds", "The delay to steps that it reached in 3 of 10 seconds.",
+             [](const wire::NodeReport& node) { return node.delays().tail_seconds(); });
   add_family("server_busy_ratio", "Recent share of time that the server spent computing.",
              &wire::NodeReport::busy_fraction);
   add_family("server_visits_total", "Connections visited.", &wire::NodeReport::visit_count);
@@ -152,6 +155,7 @@ void AppendClusterMetrics(const runtime::StatusReply& status, const runtime::Top
     AddValue("used_input_ratio", "Estimated share of the connected inputs that have been trained.",
              *used_share, families);
   }
+  AppendStepDelayMetrics(*status.report, topology, families);
   AppendProducerMetrics(*status.report, families);
   AddHealthMetrics(*status.report, topology, families);
   AddServerMetrics(*status.report, topology, families);

@@ -8,6 +8,7 @@
 #include "api/guard_status.h"
 #include "api/json_replies.h"
 #include "api/node_health.h"
+#include "api/step_delay_status.h"
 #include "plan/placement.h"
 
 namespace neurocut::api {
@@ -29,6 +30,7 @@ Json DescribeNode(const wire::NodeReport& report, const NodeAssessment& assessme
     json["partition"] = topology.GetPartition(node).value();
     json["replica"] = topology.GetReplicaIndex(node);
     json["busy_fraction"] = report.busy_fraction();
+    json["tail_delay_seconds"] = report.delays().tail_seconds();
     json["visit_count"] = report.visit_count();
     json["sent_bytes"] = report.sent_bytes();
     json["connection_count"] = report.connection_count();
@@ -65,6 +67,7 @@ void AddClusterReport(const wire::ClusterReport& report, const runtime::Topology
   json["scored_rows_per_second"] = report.scored_rows_per_second();
   json["log_loss"] = report.log_loss();
   json["step_seconds"] = report.step_seconds();
+  json["slowest_attempt"] = DescribeSlowestAttempt(report.step_delays(), topology);
   json["mean_active_neurons"] =
       std::vector<double>(report.mean_active_neurons().begin(), report.mean_active_neurons().end());
   json["mean_visits_per_row"] = report.mean_visits_per_row();

@@ -6,6 +6,7 @@
 #include <map>
 #include <numeric>
 #include <ranges>
+#include <tuple>
 
 #include "plan/placement.h"
 #include "tools/client/guard_summary.h"
@@ -58,13 +59,14 @@ std::string HighlightText(std::string_view text, fmt::terminal_color color, Stat
   return fmt::format(fmt::fg(color) | fmt::emphasis::bold, "{}", text);
 }
 
-// Names the busiest nodes first, so that a shortened list keeps the worst of the slow servers.
+// Names the slow servers by descending delay and load, so that a shortened list keeps the worst.
 void AppendNodeList(std::string_view name, std::vector<const Json*> nodes,
                     fmt::terminal_color color, StatusStyle style, std::string& output) {
   std::ranges::sort(nodes, {}, [](const Json* node) {
     const bool is_slow = node->at("is_slow").get<bool>();
     // The nodes are elements of one array, so their addresses keep the cluster's order.
-    return std::pair(is_slow ? -node->at("busy_fraction").get<double>() : 0, node);
+    return std::tuple(is_slow ? -node->value("tail_delay_seconds", 0.0) : 0,
+                      is_slow ? -node->at("busy_fraction").get<double>() : 0, node);
   });
   std::string line;
   for (size_t index = 0; index < nodes.size(); ++index) {
