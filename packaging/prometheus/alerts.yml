@@ -59,7 +59,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Server {{ $labels.node }} is saturated, an outlier, or keeps leaving the view.
+          summary: Server {{ $labels.node }} delays steps, is too busy, or keeps leaving the view.
 
       - alert: NeurocutNoSpareReplica
         expr: |
