@@ -65,7 +65,7 @@ Status RequestBuilder::SetNumericField(const model::Field& field, std::string_vi
                      QuoteExcerpt(field.name));
   }
   encoder_.AddNumber(field, *value, row_);
-  CountPresentField(field);
+  ++present_counts_[field.index];
   if (hashes_field_values_) {
     // Adding 0 maps -0 to +0.
     field_value_hash_ += HashBytes(ViewBytes(std::array{*value + 0.0}), field.seed);
@@ -129,7 +129,7 @@ Status RequestBuilder::FinishRow() {
   if (budget_ != nullptr) {
     RETURN_IF_ERROR(budget_->ChargeWork(ParseBudget::kWorkPerCross * cross_count_));
   }
-  required_fields_.FinishRow(row_count(), present_counts_);
+  required_fields_.CheckRow(row_count(), present_counts_);
   encoder_.FinishRow(row_, rows_);
   field_value_hash_ = MixBits(field_value_hash_);
   ++row_serial_;

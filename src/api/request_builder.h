@@ -65,7 +65,7 @@ class RequestBuilder {
     if (!model::IsTriviallyCanonical(text)) RETURN_IF_ERROR(ChargeNormalization(text));
     const size_t input_count = row_.input_count();
     const Status status = encoder_.AddText(field, text, row_);
-    if (row_.input_count() > input_count) CountPresentField(field);
+    present_counts_[field.index] += row_.input_count() > input_count ? 1 : 0;
     if (!status.ok()) return AddFieldContext(status, field);
     return hashes_field_values_ ? HashText(field, text) : OkStatus();
   }
@@ -78,10 +78,6 @@ class RequestBuilder {
 
  private:
   static Status MakeRepeatedFieldError(const model::Field& field);
-  void CountPresentField(const model::Field& field) {
-    ++present_counts_[field.index];
-    required_fields_.AddPresentField(field);
-  }
   Status SetNumericField(const model::Field& field, std::string_view text);
   Status ChargeNormalization(std::string_view text);
   Status HashText(const model::Field& field, std::string_view text);
