@@ -7,12 +7,12 @@
 
 #include "api/admin_json.h"
 #include "api/data_metrics.h"
+#include "api/file_rows_parser.h"
 #include "api/guard_status.h"
 #include "api/http/error_codes.h"
 #include "api/http/json_text.h"
 #include "api/inference/rest_codec.h"
 #include "api/json_replies.h"
-#include "api/row_key_json.h"
 #include "api/status_page/status_page.h"
 #include "api/status_reply.h"
 
@@ -34,7 +34,7 @@ void AppendErrorHeader(StatusCode code, Operation operation, std::string& output
 bool UsesHistory(Operation operation) {
   using enum Operation;
   return operation == kScore || operation == kInfer || operation == kTrain ||
-         operation == kProducer || operation == kRowKeys || operation == kExport ||
+         operation == kProducer || operation == kLearnedRows || operation == kExport ||
          operation == kAdminAction;
 }
 
@@ -209,9 +209,9 @@ Status HttpSession::StartOperation(Operation operation, HttpMessage& message) {
   } else if (operation == Operation::kProducer) {
     ASSIGN_OR_RETURN(std::string producer_id, ParseProducerId(message.target));
     pipeline_.StartProducerQuery(std::move(producer_id));
-  } else if (operation == Operation::kRowKeys) {
-    ASSIGN_OR_RETURN(runtime::RowKeyQuery query, ParseRowKeyQuery(message.body));
-    pipeline_.StartRowKeyQuery(std::move(query));
+  } else if (operation == Operation::kLearnedRows) {
+    ASSIGN_OR_RETURN(wire::LearnedRowsQuery query, ParseLearnedRowsQuery(message.body));
+    pipeline_.StartLearnedRowsQuery(std::move(query));
   } else if (operation == Operation::kStatus || operation == Operation::kMetrics ||
              operation == Operation::kGuards) {
     pipeline_.StartStatusQuery();
@@ -281,7 +281,8 @@ void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, Ti
   } else if (code == StatusCode::kOk && request.operation == Operation::kPage) {
     output += GetStatusPage().header_fields + "Content-Length: ";
   } else if (code == StatusCode::kOk &&
-             (request.format.HasBinaryOutput() || request.operation == Operation::kExport)) {
+             (request.format.HasBinaryOutput() || request.operation == Operation::kExport ||
+              request.operation == Operation::kLearnedRows)) {
     output += "Content-Type: application/octet-stream\r\nContent-Length: ";
   } else {
     output += "Content-Type: application/json\r\nContent-Length: ";
@@ -319,7 +320,11 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
   } else if (const auto* train = std::get_if<runtime::TrainReply>(&request.reply)) {
     AppendTrainReply(*train, body);
   } else if (const auto* producer = std::get_if<runtime::ProducerReply>(&request.reply)) {
-    AppendProducerReply(*producer, body);
+    if (request.operation == Operation::kLearnedRows) {
+      producer->learned_rows.SerializeToString(&body);
+    } else {
+      AppendProducerReply(*producer, body);
+    }
   } else if (const auto* admin = std::get_if<wire::AdminReply>(&request.reply)) {
     AppendAdminReply(*admin, body);
   } else if (const auto* chunk = std::get_if<wire::ExportReply>(&request.reply)) {

@@ -10,7 +10,6 @@
 
 #include "api/http/error_codes.h"
 #include "api/http/json_text.h"
-#include "api/row_key_json.h"
 #include "model/arithmetic.h"
 
 namespace neurocut::api {
@@ -64,11 +63,6 @@ void AppendTrainReply(const runtime::TrainReply& reply, std::string& output) {
 }
 
 void AppendProducerReply(const runtime::ProducerReply& reply, std::string& output) {
-  if (!reply.row_tags.empty()) {
-    return AppendJson(
-        {{"version", reply.version.value()}, {"row_tags", FormatHexIntegers(reply.row_tags)}},
-        output);
-  }
   // A JSON value for each of 4,096 ranges would block the HTTP thread for milliseconds.
   const auto append_integer = [&output](std::string_view prefix, uint64_t value) {
     const fmt::format_int digits(value);

@@ -7,9 +7,9 @@
 #include <utility>
 #include <vector>
 
+#include "api/file_rows_parser.h"
 #include "api/http/json_reader.h"
 #include "api/request_builder.h"
-#include "api/row_key_json.h"
 #include "model/timestamps.h"
 #include "runtime/producer_metadata.h"
 
@@ -40,50 +40,6 @@ Status ReadProducerId(JsonValue& value, std::string& producer_id) {
   }
   producer_id = text;
   return OkStatus();
-}
-
-Status ReadAnchor(JsonValue& value, std::vector<wire::Anchor>& anchors) {
-  if (anchors.size() == runtime::kMaxAnchorCount) {
-    return MakeError(StatusCode::kOutOfRange, "the batch exceeds the limit of {} anchors",
-                     runtime::kMaxAnchorCount);
-  }
-  wire::Anchor& anchor = anchors.emplace_back();
-  RETURN_IF_ERROR(
-      ReadObject(value, RequireDistinctKeys([&](std::string_view key, JsonValue& member) {
-                   if (key == "producer_id")
-                     return ReadProducerId(member, *anchor.mutable_producer_id());
-                   if (key == "producer_metadata")
-                     return ReadMetadata(member, *anchor.mutable_producer_metadata());
-                   return MakeUnknownKeyError(key);
-                 })));
-  return ValidateProducerId(anchor.producer_id());
-}
-
-Status ValidateAnchors(const runtime::TrainRequest& request) {
-  if (request.anchors.empty()) return OkStatus();
-  if (!request.only_if_first) {
-    return MakeError(StatusCode::kInvalidArgument, "anchors require only_if_first");
-  }
-  std::set<std::string_view> producer_ids = {request.producer_id};
-  for (const wire::Anchor& anchor : request.anchors) {
-    if (producer_ids.insert(anchor.producer_id()).second) continue;
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the producer_ids of the batch and its anchors must be distinct");
-  }
-  return OkStatus();
-}
-
-// `keys_text` and `tag_text` are the values of row_keys and row_tag.
-StatusOr<wire::RowKeys> ParseRowKeys(std::string_view keys_text, std::string_view tag_text,
-                                     size_t row_count) {
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> keys,
-                   ParseHexIntegers(keys_text, "row_keys", runtime::kMaxRowKeysPerRow * row_count));
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> tags, ParseHexIntegers(tag_text, "row_tag", 1));
-  if (tags.front() == 0) return MakeError(StatusCode::kInvalidArgument, "row_tag must not be 0");
-  wire::RowKeys row_keys;
-  row_keys.mutable_keys()->Assign(keys.begin(), keys.end());
-  row_keys.set_tag(tags.front());
-  return row_keys;
 }
 
 // The parser's index takes several times a document's size, so it is freed after a larger one.
@@ -156,11 +112,7 @@ class OnDemandParser final : public JsonRequestParser {
   StatusOr<runtime::TrainRequest> ParseTrainRequest(std::string& body) override {
     TrainParameters parameters;
     std::string producer_metadata;
-    std::vector<wire::Anchor> anchors;
-    std::string_view row_keys;
-    std::string_view row_tag;
-    uint64_t unique_key_count = 0;
-    uint64_t unique_after_version = 0;
+    std::string_view file_rows;
     builder_.Reset(/*hashes_field_values=*/true);
     RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
       if (key == "sequence") return ReadInteger(value, key, parameters.sequence.emplace());
@@ -169,14 +121,7 @@ class OnDemandParser final : public JsonRequestParser {
         return ReadArray(value, key, [&](JsonValue& label) { return ReadLabel(label, labels); });
       }
       if (key == "producer_id") return ReadProducerId(value, parameters.producer_id.emplace());
-      if (key == "anchors") {
-        return ReadArray(value, key,
-                         [&](JsonValue& anchor) { return ReadAnchor(anchor, anchors); });
-      }
-      if (key == "row_keys") return ReadScalarText(value, row_keys);
-      if (key == "row_tag") return ReadScalarText(value, row_tag);
-      if (key == "unique_key_count") return ReadInteger(value, key, unique_key_count);
-      if (key == "unique_after_version") return ReadInteger(value, key, unique_after_version);
+      if (key == "file_rows") return ReadScalarText(value, file_rows);
       if (key == "return_scores") return ReadBoolean(value, key, parameters.return_scores);
       if (key == "only_if_first") return ReadBoolean(value, key, parameters.only_if_first);
       if (key == "max_step_rows")
@@ -187,16 +132,10 @@ class OnDemandParser final : public JsonRequestParser {
     ASSIGN_OR_RETURN(runtime::TrainRequest request,
                      builder_.BuildTrainRequest(std::move(parameters)));
     request.producer_metadata = std::move(producer_metadata);
-    request.anchors = std::move(anchors);
-    RETURN_IF_ERROR(ValidateAnchors(request));
-    if (row_keys.empty() && row_tag.empty() && unique_key_count == 0) return request;
-    ASSIGN_OR_RETURN(request.row_keys, ParseRowKeys(row_keys, row_tag, request.labels.size()));
-    if (std::cmp_greater(unique_key_count, request.row_keys->keys_size())) {
-      return MakeError(StatusCode::kInvalidArgument, "unique_key_count exceeds the {} row_keys",
-                       request.row_keys->keys_size());
+    if (!file_rows.empty()) {
+      ASSIGN_OR_RETURN(request.file_rows,
+                       ParseFileRows(file_rows, request.sequence, request.labels.size()));
     }
-    request.row_keys->set_unique_key_count(unique_key_count);
-    request.row_keys->set_unique_after_version(unique_after_version);
     return request;
   }
 

@@ -149,10 +149,10 @@ void RequestPipeline::StartProducerQuery(std::string producer_id) {
                               MakeHandler<runtime::ProducerReply>(requests_.size() - 1));
 }
 
-void RequestPipeline::StartRowKeyQuery(runtime::RowKeyQuery query) {
-  SetSize(requests_.back(), 0, 2 * query.keys.size() * sizeof(uint64_t));
-  server_.service.FindRowTags(std::move(query),
-                              MakeHandler<runtime::ProducerReply>(requests_.size() - 1));
+void RequestPipeline::StartLearnedRowsQuery(wire::LearnedRowsQuery query) {
+  SetSize(requests_.back(), 0, 2 * query.ByteSizeLong());
+  server_.service.QueryLearnedRows(std::move(query),
+                                   MakeHandler<runtime::ProducerReply>(requests_.size() - 1));
 }
 
 void RequestPipeline::StartExport(wire::ExportRequest request) {

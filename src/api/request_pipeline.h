@@ -70,7 +70,7 @@ class RequestPipeline {
   void StartReadinessProbe();
   void StartStatusQuery();
   void StartProducerQuery(std::string producer_id);
-  void StartRowKeyQuery(runtime::RowKeyQuery query);
+  void StartLearnedRowsQuery(wire::LearnedRowsQuery query);
   void StartExport(wire::ExportRequest request);
   // An action without a seen_version may be of any age, so it waits for ConfirmClient.
   void StartAdminRequest(runtime::AdminCall call);

@@ -1,7 +1,5 @@
 #include "replication/applied_batch_table.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
 #include "replication/applied_batch_table_migration.h"
@@ -13,7 +11,8 @@ namespace neurocut::replication {
 
 // NOLINTNEXTLINE(misc-no-recursion): a migrated snapshot needs no migration.
 StatusOr<AppliedBatchTable> AppliedBatchTable::FromSnapshot(
-    const wire::AppliedBatchTableSnapshot& snapshot, AppliedBatchTablePagesByHash known_pages) {
+    const wire::AppliedBatchTableSnapshot& snapshot, AppliedBatchTablePagesByHash known_pages,
+    LearnedRowLimits limits) {
   if (NeedsMigration(snapshot)) {
     wire::AppliedBatchTableSnapshot migrated = snapshot;
     RETURN_IF_ERROR(MigrateSnapshot(migrated, /*initial_table=*/nullptr));
@@ -35,16 +34,13 @@ StatusOr<AppliedBatchTable> AppliedBatchTable::FromSnapshot(
       return MakeError(StatusCode::kDataLoss,
                        "a snapshot of the applied batches lacks its page {:016x}", hash);
     }
-    applied_batch_table.pages_.push_back(found->second);
-    applied_batch_table.row_key_page_count_ += found->second->has_row_keys() ? 1 : 0;
-  }
-  applied_batch_table.unpaged_row_keys_ = snapshot.row_keys();
-  for (const wire::RowKeys& group : snapshot.row_keys()) {
-    applied_batch_table.unpaged_row_key_count_ += group.keys_size();
+    if (!IsFormat4RowKeyPage(found->second->bytes()))
+      applied_batch_table.pages_.push_back(found->second);
   }
   for (const wire::ProducerState& state : snapshot.producers()) {
     RETURN_IF_ERROR(applied_batch_table.RestoreProducer(state));
   }
+  RETURN_IF_ERROR(applied_batch_table.RestoreLearnedRows(snapshot, limits));
   ASSIGN_OR_RETURN(const auto records, ParseIdempotencyRecords(snapshot.idempotency_records()));
   for (const IdempotencyRecord& record : records) {
     applied_batch_table.idempotency_records_.AddRecord(record);
@@ -71,6 +67,26 @@ Status AppliedBatchTable::RestoreProducer(const wire::ProducerState& state) {
   return absl::DataLossError("a snapshot of the applied batches lists a producer twice");
 }
 
+Status AppliedBatchTable::RestoreLearnedRows(const wire::AppliedBatchTableSnapshot& snapshot,
+                                             LearnedRowLimits limits) {
+  std::deque<LearnedRows::Page> row_pages;
+  std::ranges::copy_if(pages_, std::back_inserter(row_pages), &AppliedBatchTablePage::has_row_keys);
+  ASSIGN_OR_RETURN(learned_rows_, LearnedRows::FromSnapshot(snapshot.learned_rows(),
+                                                            std::move(row_pages), limits));
+  if (snapshot.has_learned_rows() || producer_count_ == 0) return OkStatus();
+  // The narrower the bounds, the sooner a rollback shows that the model has none of these batches.
+  uint64_t first_version = pages_.empty() ? version_.value() : 1;
+  uint64_t last_version = pages_.empty() ? 0 : version_.value();
+  for (const wire::ProducerState& state : snapshot.producers()) {
+    for (const uint64_t version : state.version_bounds()) {
+      first_version = std::min(first_version, version);
+      last_version = std::max(last_version, version);
+    }
+  }
+  learned_rows_.AddReleaseBatches(first_version, std::max(first_version, last_version));
+  return OkStatus();
+}
+
 std::function<wire::AppliedBatchTableSnapshot()> AppliedBatchTable::CaptureSnapshot() const {
   wire::AppliedBatchTableSnapshot header;
   header.set_version(version_.value());
@@ -79,7 +95,7 @@ std::function<wire::AppliedBatchTableSnapshot()> AppliedBatchTable::CaptureSnaps
   *header.mutable_expired_admin_actions() = expired_admin_actions_;
   *header.mutable_rollback_history() = rollback_history_.message();
   *header.mutable_lineage() = lineage_;
-  *header.mutable_row_keys() = unpaged_row_keys_;
+  *header.mutable_learned_rows() = learned_rows_.MakeSnapshot();
   for (const auto& page : pages_) header.add_page_hashes(page->hash());
   std::vector<std::shared_ptr<const AppliedProducer>> producers;
   producers.reserve(residents_.size());
@@ -161,26 +177,11 @@ wire::ProducerState AppliedBatchTable::GetProducer(const std::string& producer_i
   return state;
 }
 
-std::vector<uint64_t> AppliedBatchTable::FindRowTags(std::span<const uint64_t> keys,
-                                                     RowKeyFilter filter) const {
-  if (keys.empty()) return {};
-  std::vector<uint64_t> tags(keys.size());
-  for (const auto& page : pages_) page->FindRowTags(keys, filter, rollback_history_, tags);
-  absl::flat_hash_map<uint64_t, uint64_t> unpaged_tags;  // By key.
-  for (const uint64_t key : keys) unpaged_tags[key] = 0;
-  for (const wire::RowKeys& group : unpaged_row_keys_) {
-    if (!filter.Accepts(group.version(), group.tag()) ||
-        rollback_history_.IsUndone(group.version()))
-      continue;
-    for (const uint64_t key : group.keys()) {
-      const auto found = unpaged_tags.find(key);
-      if (found != unpaged_tags.end() && found->second == 0) found->second = group.tag();
-    }
-  }
-  for (size_t index = 0; index < keys.size(); ++index) {
-    if (tags[index] == 0) tags[index] = unpaged_tags[keys[index]];
-  }
-  return tags;
+wire::LearnedRowsReply AppliedBatchTable::QueryLearnedRows(
+    const wire::LearnedRowsQuery& query) const {
+  wire::LearnedRowsReply reply = learned_rows_.AnswerQuery(query, rollback_history_);
+  reply.set_version(version_.value());
+  return reply;
 }
 
 const AppliedBatchTablePage* AppliedBatchTable::FindPage(uint64_t hash) const {
@@ -223,8 +224,9 @@ void AppliedBatchTable::ApplyRecord(const wire::Record& record,
       resident_range_count_ += producer.range_count();
       idempotency_records_.AddRecord({batch.sequence(), batch.content_hash(), record.version(),
                                       producer.index(), elapsed_seconds});
-      if (!batch.row_keys().keys().empty()) AddRowKeys(batch.row_keys());
-      for (const wire::Anchor& anchor : batch.anchors()) {
+      AddLearnedRows(batch);
+      // Stored snapshots have these producers, and so the indices of all later ones depend on them.
+      for (const wire::Anchor& anchor : batch.format_4_anchors()) {
         wire::Batch first_batch;
         first_batch.set_producer_metadata(anchor.producer_metadata());
         MakeResident(anchor.producer_id())
@@ -245,21 +247,19 @@ void AppliedBatchTable::ApplyRecord(const wire::Record& record,
   if (producer_count_ >= (CountProducerPages() + 2) * kProducersPerPage) ArchiveProducers();
 }
 
-void AppliedBatchTable::AddRowKeys(const wire::RowKeys& row_keys) {
+void AppliedBatchTable::AddLearnedRows(const wire::Batch& batch) {
   constexpr size_t kMaxDroppedPageCount = 32;
-  (*unpaged_row_keys_.Add() = row_keys).set_version(version_.value());
-  unpaged_row_key_count_ += row_keys.keys_size();
-  if (unpaged_row_key_count_ < kRowKeysPerPage) return;
-  pages_.push_back(std::make_shared<const AppliedBatchTablePage>(unpaged_row_keys_));
-  unpaged_row_keys_ = RowKeyGroups();
-  unpaged_row_key_count_ = 0;
-  if (++row_key_page_count_ <= kMaxRowKeyPageCount) return;
-  const auto oldest = std::ranges::find_if(pages_, &AppliedBatchTablePage::has_row_keys);
-  dropped_pages_.push_back(*oldest);
-  if (dropped_pages_.size() > kMaxDroppedPageCount) dropped_pages_.pop_front();
-  pages_.erase(oldest);
-  --row_key_page_count_;
-  ++dropped_page_count_;
+  if (!batch.has_file_rows())
+    return learned_rows_.AddStreamBatch(version_.value(), rollback_history_);
+  if (auto page = learned_rows_.AddFileBatch(batch, version_.value(), rollback_history_)) {
+    pages_.push_back(std::move(page));
+  }
+  if (auto page = learned_rows_.ExpirePage()) {
+    std::erase(pages_, page);
+    dropped_pages_.push_back(std::move(page));
+    if (dropped_pages_.size() > kMaxDroppedPageCount) dropped_pages_.pop_front();
+    ++dropped_page_count_;
+  }
 }
 
 void AppliedBatchTable::ArchiveProducers() {

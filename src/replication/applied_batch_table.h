@@ -18,6 +18,7 @@
 #include "replication/applied_producer.h"
 #include "replication/expired_actions.h"
 #include "replication/idempotency_records.h"
+#include "replication/learned_rows.h"
 #include "replication/lineage.h"
 #include "replication/rollback_history.h"
 #include "wire/log.pb.h"
@@ -35,8 +36,7 @@ namespace neurocut::replication {
 // that have one range, once as many newer ones exist. Another batch makes an archived producer
 // resident for good, so no producer is in two pages. Snapshots hold only the hashes of the pages.
 //
-// The row keys of batches fill pages of their own, of which the newest kMaxRowKeyPageCount are
-// kept.
+// The batches of files fill pages of their own; see LearnedRows.
 //
 // It also keeps the rollbacks, the full lineage and the newest admin state, which must outlast
 // their records in the same way.
@@ -54,11 +54,13 @@ class AppliedBatchTable {
     bool adds_range = true;
   };
 
-  explicit AppliedBatchTable(Version version) : version_(version) {}
+  explicit AppliedBatchTable(Version version, LearnedRowLimits limits = {})
+      : version_(version), learned_rows_(limits) {}
   // Each page that `snapshot` names must be in snapshot.pages() or in `known_pages`. A snapshot of
   // an earlier format is migrated as that of an export.
   static StatusOr<AppliedBatchTable> FromSnapshot(const wire::AppliedBatchTableSnapshot& snapshot,
-                                                  AppliedBatchTablePagesByHash known_pages = {});
+                                                  AppliedBatchTablePagesByHash known_pages = {},
+                                                  LearnedRowLimits limits = {});
   // Returns a function that builds the snapshot of the present version. Building can take longer
   // than the coordinator timeout, so any thread may call it, also after this table has changed.
   std::function<wire::AppliedBatchTableSnapshot()> CaptureSnapshot() const;
@@ -70,6 +72,7 @@ class AppliedBatchTable {
   const wire::AdminState& admin_state() const { return admin_state_; }
   const ExpiredActions& expired_admin_actions() const { return expired_admin_actions_; }
   const RollbackHistory& rollback_history() const { return rollback_history_; }
+  const LearnedRows& learned_rows() const { return learned_rows_; }
   const Lineage& lineage() const { return lineage_; }
   size_t producer_count() const { return producer_count_; }
   size_t resident_producer_count() const { return residents_.size(); }
@@ -88,9 +91,7 @@ class AppliedBatchTable {
   // batch. Absent if neither has it.
   std::optional<AppliedContent> FindAppliedContent(const wire::Batch& batch) const;
   wire::ProducerState GetProducer(const std::string& producer_id) const;
-  // For each key, the tag of the oldest batch with it that `filter` accepts and no rollback has
-  // undone, or 0.
-  std::vector<uint64_t> FindRowTags(std::span<const uint64_t> keys, RowKeyFilter filter = {}) const;
+  wire::LearnedRowsReply QueryLearnedRows(const wire::LearnedRowsQuery& query) const;
   BatchEffect PredictEffect(const wire::Batch& batch) const;
 
   // `record` is the next version, and `segments` are those that it names, in order.
@@ -103,8 +104,10 @@ class AppliedBatchTable {
   AppliedProducer& MakeResident(const std::string& producer_id);
   Status RestoreProducer(const wire::ProducerState& state);
   void ArchiveProducers();
-  void AddRowKeys(const wire::RowKeys& row_keys);
-  size_t CountProducerPages() const { return pages_.size() - row_key_page_count_; }
+  Status RestoreLearnedRows(const wire::AppliedBatchTableSnapshot& snapshot,
+                            LearnedRowLimits limits);
+  void AddLearnedRows(const wire::Batch& batch);
+  size_t CountProducerPages() const { return pages_.size() - learned_rows_.page_count(); }
 
   Version version_;
   size_t producer_count_ = 0;
@@ -112,11 +115,9 @@ class AppliedBatchTable {
   absl::btree_map<std::string, std::shared_ptr<AppliedProducer>> residents_;
   size_t resident_range_count_ = 0;
   std::vector<std::shared_ptr<const AppliedBatchTablePage>> pages_;
-  size_t row_key_page_count_ = 0;
   std::deque<std::shared_ptr<const AppliedBatchTablePage>> dropped_pages_;  // The newest.
   size_t dropped_page_count_ = 0;
-  RowKeyGroups unpaged_row_keys_;
-  size_t unpaged_row_key_count_ = 0;
+  LearnedRows learned_rows_;
   bool has_user_batches_ = false;
   wire::AdminState admin_state_;
   ExpiredActions expired_admin_actions_;

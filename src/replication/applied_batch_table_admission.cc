@@ -1,15 +1,15 @@
 #include "replication/applied_batch_table_admission.h"
 
-#include <algorithm>
-#include <span>
-
 namespace neurocut::replication {
 
 StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) {
   AppliedBatchTable::BatchEffect effect = applied_batch_table_.PredictEffect(batch);
-  RETURN_IF_ERROR(CheckLimits(batch, effect, AddAnchors(batch, {})));
-  ASSIGN_OR_RETURN(const bool are_keys_free, CheckUniqueRowKeys(batch.row_keys()));
-  if (!are_keys_free) return false;
+  RETURN_IF_ERROR(CheckLimits(batch, effect, {}));
+  if (batch.has_file_rows()) {
+    RETURN_IF_ERROR(applied_batch_table_.learned_rows().CheckSearchIsCurrent(
+        batch.file_rows(), applied_batch_table_.rollback_history()));
+    if (file_rows_.ConflictsWith(batch.file_rows())) return false;
+  }
   // A batch that is adjacent to an admitted one still counts as a range, because the step may
   // reject that one.
   if (const auto found = max_range_counts_.find(batch.producer_id());
@@ -17,8 +17,7 @@ StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) 
     effect.range_count = found->second;
     effect.is_resident = true;
   }
-  if (!CheckLimits(batch, effect, AddAnchors(batch, growth_)).ok()) return false;
-  growth_ = AddAnchors(batch, growth_);
+  if (!CheckLimits(batch, effect, growth_).ok()) return false;
   if (effect.range_count == 0) ++growth_.producer_count;
   if (!effect.is_resident) {
     ++growth_.resident_producer_count;
@@ -27,35 +26,8 @@ StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) 
   const size_t added_range_count = effect.adds_range ? 1 : 0;
   growth_.resident_range_count += added_range_count;
   max_range_counts_[batch.producer_id()] = effect.range_count + added_range_count;
-  for (const uint64_t key : batch.row_keys().keys()) {
-    uint64_t& tag = row_tags_.try_emplace(key, batch.row_keys().tag()).first->second;
-    if (tag != batch.row_keys().tag()) tag = 0;
-  }
+  if (batch.has_file_rows()) file_rows_.AddBatch(batch);
   return true;
-}
-
-StatusOr<bool> AppliedBatchTableAdmission::CheckUniqueRowKeys(const wire::RowKeys& row_keys) const {
-  const std::span<const uint64_t> keys(
-      row_keys.keys().data(), std::min<size_t>(row_keys.unique_key_count(), row_keys.keys_size()));
-  for (const uint64_t tag : applied_batch_table_.FindRowTags(
-           keys, {row_keys.unique_after_version() + 1, row_keys.tag()})) {
-    if (tag == 0) continue;
-    return MakeError(StatusCode::kAlreadyExists,
-                     "a batch with the row_tag {:016x} has one of the unique row_keys, and was "
-                     "applied after version {}",
-                     tag, row_keys.unique_after_version());
-  }
-  return std::ranges::all_of(keys, [&](uint64_t key) {
-    const auto found = row_tags_.find(key);
-    return found == row_tags_.end() || found->second == row_keys.tag();
-  });
-}
-
-AppliedBatchTableAdmission::Growth AppliedBatchTableAdmission::AddAnchors(const wire::Batch& batch,
-                                                                          Growth growth) {
-  const size_t count = batch.anchors_size();
-  return {growth.producer_count + count, growth.resident_producer_count + count,
-          growth.resident_range_count + count};
 }
 
 Status AppliedBatchTableAdmission::CheckLimits(const wire::Batch& batch,

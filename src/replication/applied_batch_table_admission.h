@@ -23,7 +23,7 @@ inline constexpr size_t kReservedNewProducerCount = size_t{2} * kProducersPerPag
 inline constexpr size_t kReservedRangesPerProducer = 64;
 
 // Selects the batches of one step so that the applied batch table stays within its limits,
-// whichever of them the step applies, and so that their unique row keys stay unique.
+// whichever of them the step applies, and so that no row of a file is applied twice.
 class AppliedBatchTableAdmission {
  public:
   // `applied_batch_table` must outlive this object, and must not change meanwhile.
@@ -31,7 +31,7 @@ class AppliedBatchTableAdmission {
       : applied_batch_table_(applied_batch_table) {}
 
   // `batch` must not be applied. Fails with kOutOfRange if it alone would exceed a limit, and with
-  // kAlreadyExists if an applied batch has one of its unique row keys. Returns false if that could
+  // kAlreadyExists as LearnedRows::CheckSearchIsCurrent does. Returns false if that could
   // happen together with those admitted before; it must then wait for a later step.
   StatusOr<bool> AdmitBatch(const wire::Batch& batch);
 
@@ -43,17 +43,13 @@ class AppliedBatchTableAdmission {
     size_t resident_range_count = 0;
   };
 
-  // Each anchor is a new producer with one range.
-  static Growth AddAnchors(const wire::Batch& batch, Growth growth);
-  StatusOr<bool> CheckUniqueRowKeys(const wire::RowKeys& row_keys) const;
   Status CheckLimits(const wire::Batch& batch, AppliedBatchTable::BatchEffect effect,
                      Growth growth) const;
 
   const AppliedBatchTable& applied_batch_table_;
   Growth growth_;
   absl::flat_hash_map<std::string, size_t> max_range_counts_;  // By producer id.
-  // The tag of the admitted batches with each row key, or 0 if they have several.
-  absl::flat_hash_map<uint64_t, uint64_t> row_tags_;
+  AdmittedFileRows file_rows_;
 };
 
 }  // namespace neurocut::replication

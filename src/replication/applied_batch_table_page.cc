@@ -48,19 +48,22 @@ std::string EncodePage(std::vector<ArchivedProducer> producers) {
 AppliedBatchTablePage::AppliedBatchTablePage(std::vector<ArchivedProducer> producers)
     : AppliedBatchTablePage(EncodePage(std::move(producers))) {}
 
-AppliedBatchTablePage::AppliedBatchTablePage(const RowKeyGroups& groups)
-    : AppliedBatchTablePage(EncodeRowKeyPage(groups)) {}
+AppliedBatchTablePage::AppliedBatchTablePage(std::span<const RowGroup> groups,
+                                             std::span<const runtime::RowKey> keys)
+    : AppliedBatchTablePage(EncodeRowKeyPage(groups, keys)) {}
 
 AppliedBatchTablePage::AppliedBatchTablePage(std::string bytes)
     : bytes_(std::move(bytes)), hash_(HashBytes(bytes_)) {
   for (const Entry entry : ViewEntries(bytes_)) filter_[entry.id_hash.low % kFilterBits] = true;
   const std::optional<RowKeyPageView> view = RowKeyPageView::Parse(bytes_);
   if (!view) return;
-  has_row_keys_ = true;
-  last_version_ = view->GetLastVersion();
-  common_tag_ = view->FindCommonTag();
+  for (size_t index = 0; index < view->group_count(); ++index) {
+    const RowGroup group = view->GetGroup(index);
+    AddToSummaries(group, run_summaries_);
+    last_version_ = group.last_version;
+  }
   for (size_t index = 0; index < view->key_count(); ++index) {
-    filter_[view->GetKey(index) % kFilterBits] = true;
+    filter_[GetFilterIndex(view->GetKey(index).id)] = true;
   }
 }
 
@@ -78,7 +81,7 @@ StatusOr<std::shared_ptr<const AppliedBatchTablePage>> AppliedBatchTablePage::Fr
 }
 
 std::optional<wire::ProducerState> AppliedBatchTablePage::FindProducer(Hash128 id_hash) const {
-  if (has_row_keys_ || !filter_[id_hash.low % kFilterBits]) return std::nullopt;
+  if (has_row_keys() || !filter_[id_hash.low % kFilterBits]) return std::nullopt;
   const auto entries = ViewEntries(bytes_);
   const auto found = std::ranges::partition_point(
       entries, [id_hash](const Entry& entry) { return entry.id_hash < id_hash; });
@@ -88,18 +91,6 @@ std::optional<wire::ProducerState> AppliedBatchTablePage::FindProducer(Hash128 i
   // The page's hash has been checked. Reporting no producer could apply its batches again.
   NEUROCUT_CHECK(state.ParseFromString(bytes_.substr(entry.state_offset, entry.state_size)));
   return state;
-}
-
-void AppliedBatchTablePage::FindRowTags(std::span<const uint64_t> keys, RowKeyFilter filter,
-                                        const RollbackHistory& rollbacks,
-                                        std::span<uint64_t> tags) const {
-  if (last_version_ < filter.min_version) return;
-  if (common_tag_ != 0 && common_tag_ == filter.excluded_tag) return;
-  const auto view = has_row_keys_ ? RowKeyPageView::Parse(bytes_) : std::nullopt;
-  for (size_t index = 0; view && index < keys.size(); ++index) {
-    if (tags[index] != 0 || !filter_[keys[index] % kFilterBits]) continue;
-    tags[index] = view->FindTag(keys[index], filter, rollbacks);
-  }
 }
 
 }  // namespace neurocut::replication

@@ -72,22 +72,22 @@ void AppliedProducer::AddBatch(const wire::Batch& batch, uint64_t version,
   if (!last_batch_ || version > GetLastVersion() || batch.sequence() > last_batch_->sequence) {
     last_batch_ = {batch.sequence(), batch.content_hash()};
   }
-  AddSequence(batch.sequence());
+  AddSequences({batch.sequence(), std::max(batch.sequence(), batch.file_rows().last_sequence())});
   AddVersion(version, last_rollback_version);
 }
 
-void AppliedProducer::AddSequence(uint64_t sequence) {
-  auto* range = FindNearestRange(ranges_, sequence);
-  if (OpensRange(sequence)) {
-    ranges_.insert(range, {sequence, sequence});
+void AppliedProducer::AddSequences(Range sequences) {
+  auto* range = FindNearestRange(ranges_, sequences.first);
+  auto* end = range;
+  for (; end != ranges_.end() && end->first <= sequences.last + 1; ++end) {
+    sequences = {std::min(sequences.first, end->first), std::max(sequences.last, end->last)};
+  }
+  if (range == end) {
+    ranges_.insert(range, sequences);
     return;
   }
-  range->first = std::min(range->first, sequence);
-  range->last = std::max(range->last, sequence);
-  if (auto* next = range + 1; next != ranges_.end() && next->first == range->last + 1) {
-    range->last = next->last;
-    ranges_.erase(next);
-  }
+  *range = sequences;
+  ranges_.erase(range + 1, end);
 }
 
 void AppliedProducer::RemoveSequence(uint64_t sequence) {

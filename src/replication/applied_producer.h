@@ -44,7 +44,7 @@ class AppliedProducer {
     uint64_t last = 0;
   };
 
-  void AddSequence(uint64_t sequence);
+  void AddSequences(Range sequences);
   void AddVersion(uint64_t version, uint64_t last_rollback_version);
 
   std::string id_;

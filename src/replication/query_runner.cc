@@ -38,11 +38,10 @@ void QueryRunner::GetProducer(std::string producer_id,
   EnqueueProducerQuery(std::move(request), std::move(on_reply));
 }
 
-void QueryRunner::FindRowTags(const runtime::RowKeyQuery& query,
-                              runtime::ReplyHandler<runtime::ProducerReply> on_reply) {
+void QueryRunner::QueryLearnedRows(wire::LearnedRowsQuery query,
+                                   runtime::ReplyHandler<runtime::ProducerReply> on_reply) {
   wire::ProducerQuery request;
-  request.mutable_row_keys()->Assign(query.keys.begin(), query.keys.end());
-  request.set_excluded_row_tag(query.excluded_tag);
+  *request.mutable_learned_rows() = std::move(query);
   EnqueueProducerQuery(std::move(request), std::move(on_reply));
 }
 
@@ -68,7 +67,7 @@ void QueryRunner::EnqueueProducerQuery(wire::ProducerQuery request,
                                     {ranges.begin(), ranges.end()},
                                     answer->producer().metadata(),
                                     answer->producer().rolled_back(),
-                                    {answer->row_tags().begin(), answer->row_tags().end()},
+                                    std::move(*answer->mutable_learned_rows()),
                                     {answer->lineage().begin(), answer->lineage().end()}});
   };
   StartQueuedQueries();

@@ -20,8 +20,8 @@ class QueryRunner {
 
   void GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply);
   void GetProducer(std::string producer_id, runtime::ReplyHandler<runtime::ProducerReply> on_reply);
-  void FindRowTags(const runtime::RowKeyQuery& query,
-                   runtime::ReplyHandler<runtime::ProducerReply> on_reply);
+  void QueryLearnedRows(wire::LearnedRowsQuery query,
+                        runtime::ReplyHandler<runtime::ProducerReply> on_reply);
   void GetFullLineage(runtime::ReplyHandler<runtime::ProducerReply> on_reply);
   void HandleReply(wire::QueryReply& reply);
   TimePoint Advance();

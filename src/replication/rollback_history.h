@@ -11,12 +11,19 @@ namespace neurocut::replication {
 // before an earlier rollback restores the versions that the earlier one undid.
 class RollbackHistory {
  public:
+  struct Interval {
+    uint64_t first = 0;
+    uint64_t last = 0;
+  };
+
   explicit RollbackHistory(wire::RollbackHistory message = {});
 
   const wire::RollbackHistory& message() const { return message_; }
   // 0 if there is none.
   uint64_t GetLastRollbackVersion() const;
   bool IsUndone(uint64_t version) const;
+  // How many of the versions in `interval` are undone.
+  uint64_t CountUndoneVersions(Interval interval) const;
   // Whether a rollback that this history lacks may have undone `version`.
   bool IsUnrecorded(uint64_t version) const {
     return version <= message_.last_unrecorded_version();
@@ -27,14 +34,7 @@ class RollbackHistory {
   void AddRollback(uint64_t version, uint64_t restored_version);
 
  private:
-  struct Interval {
-    uint64_t first = 0;
-    uint64_t last = 0;
-  };
-
   void ComputeUndoneIntervals();
-  // How many of the versions in `interval` are undone.
-  uint64_t CountUndoneVersions(Interval interval) const;
 
   wire::RollbackHistory message_;
   std::vector<Interval> undone_intervals_;  // Inclusive, ascending and disjoint.

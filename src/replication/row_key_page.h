@@ -1,35 +1,26 @@
-// The layout of a page of the applied batch table that holds row keys (docs/disk-formats.md).
+// The layout of a page of the applied batch table that describes batches of files
+// (docs/disk-formats.md).
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
-#include "replication/rollback_history.h"
-#include "wire/log.pb.h"
+#include "replication/row_group.h"
+#include "runtime/row_key.h"
 
 namespace neurocut::replication {
 
-// A page takes whole batches until it has this many keys.
-inline constexpr size_t kRowKeysPerPage = 65'536;
-// About 170 MB, and 3 to 5 million rows of `neurocut train`. A query visits every page.
-inline constexpr size_t kMaxRowKeyPageCount = 256;
+// Each of `groups` is one batch, and has the next key_count of `keys`. At most 65,536 groups fit.
+std::string EncodeRowKeyPage(std::span<const RowGroup> groups,
+                             std::span<const runtime::RowKey> keys);
 
-using RowKeyGroups = google::protobuf::RepeatedPtrField<wire::RowKeys>;
-
-// Selects the batches that a search for keys considers. By default, those are all.
-struct RowKeyFilter {
-  bool Accepts(uint64_t version, uint64_t tag) const {
-    return version >= min_version && tag != excluded_tag;
-  }
-
-  uint64_t min_version = 0;
-  uint64_t excluded_tag = 0;
-};
-
-// `groups` are ordered by version, and there are at most kRowKeysPerPage.
-std::string EncodeRowKeyPage(const RowKeyGroups& groups);
+// Whether `bytes` is a page with the row keys of format 4, which hold no ids and are never read.
+bool IsFormat4RowKeyPage(std::string_view bytes);
 
 // Points into the bytes of a page.
 class RowKeyPageView {
@@ -37,14 +28,13 @@ class RowKeyPageView {
   // Returns nullopt for any other bytes, such as a page of archived producers.
   static std::optional<RowKeyPageView> Parse(std::string_view bytes);
 
-  size_t key_count() const { return keys_.size() / sizeof(uint64_t); }
-  uint64_t GetKey(size_t index) const;
-  uint64_t GetLastVersion() const;
-  // Returns 0 if the batches have different tags.
-  uint64_t FindCommonTag() const;
-  // Returns the tag of the oldest batch with `key` that `filter` accepts and no rollback has
-  // undone, or 0.
-  uint64_t FindTag(uint64_t key, RowKeyFilter filter, const RollbackHistory& rollbacks) const;
+  size_t group_count() const { return groups_.size() / sizeof(RowGroup); }
+  size_t key_count() const { return keys_.size() / sizeof(runtime::RowKey); }
+  RowGroup GetGroup(size_t index) const;
+  runtime::RowKey GetKey(size_t index) const;
+  // Calls `visit` for each row whose RowKey::id is `id_key`.
+  void FindRows(uint64_t id_key,
+                absl::FunctionRef<void(runtime::RowKey, const RowGroup&)> visit) const;
 
  private:
   std::string_view groups_;

@@ -206,10 +206,9 @@ void ControllerNode::HandleProducerQuery(NodeId gateway, const wire::ProducerQue
       log_.applied_batch_table().version().value());
   *message.mutable_query_reply()->mutable_producer() =
       log_.applied_batch_table().GetProducer(query.producer_id());
-  for (const uint64_t tag : log_.applied_batch_table().FindRowTags(
-           {query.row_keys().data(), static_cast<size_t>(query.row_keys_size())},
-           {.excluded_tag = query.excluded_row_tag()})) {
-    message.mutable_query_reply()->add_row_tags(tag);
+  if (query.has_learned_rows()) {
+    *message.mutable_query_reply()->mutable_learned_rows() =
+        log_.applied_batch_table().QueryLearnedRows(query.learned_rows());
   }
   if (query.returns_lineage()) {
     *message.mutable_query_reply()->mutable_lineage() = log_.applied_batch_table().lineage();

@@ -50,10 +50,10 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
     if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
     queries_.GetProducer(std::move(producer_id), std::move(on_reply));
   }
-  void FindRowTags(runtime::RowKeyQuery query,
-                   runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
+  void QueryLearnedRows(wire::LearnedRowsQuery query,
+                        runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
     if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
-    queries_.FindRowTags(query, std::move(on_reply));
+    queries_.QueryLearnedRows(std::move(query), std::move(on_reply));
   }
   void Export(wire::ExportRequest request,
               runtime::ReplyHandler<wire::ExportReply> on_reply) override {

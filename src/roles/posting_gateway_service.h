@@ -34,9 +34,9 @@ class PostingGatewayService final : public runtime::GatewayService {
                    runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
     PostCall(&runtime::GatewayService::GetProducer, std::move(producer_id), std::move(on_reply));
   }
-  void FindRowTags(runtime::RowKeyQuery query,
-                   runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
-    PostCall(&runtime::GatewayService::FindRowTags, std::move(query), std::move(on_reply));
+  void QueryLearnedRows(wire::LearnedRowsQuery query,
+                        runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
+    PostCall(&runtime::GatewayService::QueryLearnedRows, std::move(query), std::move(on_reply));
   }
   void Export(wire::ExportRequest request,
               runtime::ReplyHandler<wire::ExportReply> on_reply) override {

@@ -71,11 +71,7 @@ struct ScoreReply {
 
 struct TrainRequest {
   // What the batch is charged to the byte limits, beyond a constant for it and for each row.
-  size_t CountBytes() const {
-    size_t byte_count = rows.size() + (row_keys ? row_keys->ByteSizeLong() : 0);
-    for (const wire::Anchor& anchor : anchors) byte_count += sizeof(anchor) + anchor.ByteSizeLong();
-    return byte_count;
-  }
+  size_t CountBytes() const { return rows.size() + (file_rows ? file_rows->ByteSizeLong() : 0); }
 
   std::string producer_id;
   uint64_t sequence = 0;
@@ -88,9 +84,7 @@ struct TrainRequest {
   uint32_t max_step_rows = 0;     // See wire::Submission.
   // Of the transactions' field values, which `rows` does not determine. Absent for raw inputs.
   std::optional<uint64_t> field_value_hash;
-  // Only with only_if_first, which then also fails if one of these producers exists.
-  std::vector<wire::Anchor> anchors;
-  std::optional<wire::RowKeys> row_keys;
+  std::optional<wire::FileRows> file_rows;
 };
 
 struct TrainReply {
@@ -118,17 +112,12 @@ struct StatusReply {
   }
 };
 
-struct RowKeyQuery {
-  std::vector<uint64_t> keys;
-  uint64_t excluded_tag = 0;  // Batches with this tag are ignored.
-};
-
 struct ProducerReply {
   Version version;  // The ranges include every batch that was acknowledged before the request.
   std::vector<wire::SequenceRange> ranges;
   std::string metadata;  // The producer_metadata of the first applied batch.
   wire::ProducerState::RolledBack rolled_back = wire::ProducerState::NONE;
-  std::vector<uint64_t> row_tags;  // From FindRowTags, which sets no other member but `version`.
+  wire::LearnedRowsReply learned_rows;  // From QueryLearnedRows, which sets no other but `version`.
   std::vector<wire::EpochStart> lineage;  // Likewise, from QueryRunner::GetFullLineage.
 };
 
@@ -162,10 +151,10 @@ class GatewayService {
   virtual void Train(TrainRequest request, ReplyHandler<TrainReply> on_reply) = 0;
   virtual void GetStatus(ReplyHandler<StatusReply> on_reply) = 0;
   virtual void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) = 0;
-  // For each key, the tag of the oldest batch with it that the model has, or 0.
   // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the keys.
-  virtual void FindRowTags(RowKeyQuery /*query*/, ReplyHandler<ProducerReply> on_reply) {
-    on_reply(absl::UnavailableError("this service stores no row keys"));
+  virtual void QueryLearnedRows(wire::LearnedRowsQuery /*query*/,
+                                ReplyHandler<ProducerReply> on_reply) {
+    on_reply(absl::UnavailableError("this service has no record of learned rows"));
   }
   // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the request.
   virtual void Export(wire::ExportRequest /*request*/, ReplyHandler<wire::ExportReply> on_reply) {

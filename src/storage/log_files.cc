@@ -324,8 +324,8 @@ wire::Batch CopyWithoutRows(const wire::Batch& batch) {
   header.set_content_hash(batch.content_hash());
   header.set_only_if_first(batch.only_if_first());
   if (!batch.producer_metadata().empty()) header.set_producer_metadata(batch.producer_metadata());
-  *header.mutable_anchors() = batch.anchors();
-  if (batch.has_row_keys()) *header.mutable_row_keys() = batch.row_keys();
+  *header.mutable_format_4_anchors() = batch.format_4_anchors();
+  if (batch.has_file_rows()) *header.mutable_file_rows() = batch.file_rows();
   header.set_row_count(batch.labels().size());
   header.set_row_byte_count(batch.rows().size());
   return header;

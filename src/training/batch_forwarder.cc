@@ -59,7 +59,7 @@ Status MakeConflict(const wire::Outcome& outcome, uint64_t sequence) {
 
 StatusCode GetRefusalCode(wire::Outcome::Kind kind) {
   if (kind == wire::Outcome::LIMIT_EXCEEDED) return StatusCode::kOutOfRange;
-  if (kind == wire::Outcome::ROW_KEY_CONFLICT) return StatusCode::kAlreadyExists;
+  if (kind == wire::Outcome::SEARCH_OUTDATED) return StatusCode::kAlreadyExists;
   if (kind == wire::Outcome::PAUSED) return kTrainingPaused;
   return kind == wire::Outcome::OVERLOADED ? StatusCode::kResourceExhausted
                                            : StatusCode::kUnavailable;
@@ -133,8 +133,7 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   batch.set_sequence(request.sequence);
   batch.set_only_if_first(request.only_if_first);
   batch.set_producer_metadata(std::move(request.producer_metadata));
-  batch.mutable_anchors()->Add(request.anchors.begin(), request.anchors.end());
-  if (request.row_keys) *batch.mutable_row_keys() = *std::move(request.row_keys);
+  if (request.file_rows) *batch.mutable_file_rows() = *std::move(request.file_rows);
   batch.set_rows(std::move(request.rows));
   batch.set_labels(std::move(request.labels));
   *entry.submission.mutable_batch() = storage::CopyWithoutRows(batch);
@@ -284,7 +283,7 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
     case wire::Outcome::CONFLICT:
       return Answer(found, MakeConflict(outcome, request.batch.sequence()));
     case wire::Outcome::LIMIT_EXCEEDED:
-    case wire::Outcome::ROW_KEY_CONFLICT:
+    case wire::Outcome::SEARCH_OUTDATED:
     case wire::Outcome::OVERLOADED:
     case wire::Outcome::FAILED:
     case wire::Outcome::LABEL_RUN_EXCEEDED:

@@ -48,32 +48,24 @@ class StepRowLimits {
 };
 
 // The batches of a step have no order, so an only_if_first batch must not share one with another
-// batch of its producer or of one of its anchors.
+// batch of its producer.
 class FirstBatchIsolation {
  public:
   bool DefersBatch(const wire::Batch& batch) const {
     const auto found = has_first_batch_.find(batch.producer_id());
-    if (found != has_first_batch_.end() && (found->second || batch.only_if_first())) return true;
-    return std::ranges::any_of(batch.anchors(), [this](const wire::Anchor& anchor) {
-      return has_first_batch_.contains(anchor.producer_id());
-    });
+    return found != has_first_batch_.end() && (found->second || batch.only_if_first());
   }
 
   void AddBatch(const wire::Batch& batch) {
     has_first_batch_.try_emplace(batch.producer_id(), batch.only_if_first());
-    for (const wire::Anchor& anchor : batch.anchors())
-      has_first_batch_[anchor.producer_id()] = true;
   }
 
  private:
   absl::flat_hash_map<std::string, bool> has_first_batch_;  // By producer.
 };
 
-std::vector<std::string> ListConditionProducerIds(const wire::Batch& batch) {
-  if (!batch.only_if_first()) return {};
-  std::vector<std::string> producer_ids = {batch.producer_id()};
-  for (const wire::Anchor& anchor : batch.anchors()) producer_ids.push_back(anchor.producer_id());
-  return producer_ids;
+std::pair<bool, uint64_t> GetConditions(const wire::Batch& batch) {
+  return {batch.only_if_first(), batch.file_rows().run()};
 }
 
 }  // namespace
@@ -89,8 +81,7 @@ wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
 
 void BatchQueue::AddRefusal(Answers& answers, const Waiter& waiter, const wire::Batch& batch,
                             wire::Outcome::Kind kind, std::string_view reason) {
-  if (waiter.content_hash == batch.content_hash() &&
-      waiter.condition_producer_ids == ListConditionProducerIds(batch)) {
+  if (waiter.content_hash == batch.content_hash() && waiter.conditions == GetConditions(batch)) {
     AddOutcome(answers, waiter, kind).mutable_message()->assign(reason);
   } else {
     AddOutcome(answers, waiter, wire::Outcome::OVERLOADED)
@@ -114,7 +105,7 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
                         batch.content_hash(),
                         submission.encoded_content_hash(),
                         submission.returns_logits(),
-                        ListConditionProducerIds(batch)};
+                        GetConditions(batch)};
     BatchKey key(batch.producer_id(), batch.sequence());
     const uint64_t size = estimator_.EstimateSize(batch.row_count(), batch.row_byte_count());
     if (const auto found = waiters_.find(key); found != waiters_.end()) {
@@ -197,16 +188,12 @@ void BatchQueue::CountWaiting(const LoggedBatch& batch, int64_t sign) {
 bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
                                              std::span<const Waiter> waiters) {
   if (!applied_batch_table_.IsApplied(batch)) {
-    if (!batch.only_if_first()) return false;
-    const bool has_used_anchor = std::ranges::any_of(batch.anchors(), [this](const auto& anchor) {
-      return applied_batch_table_.HasProducer(anchor.producer_id());
-    });
-    if (!has_used_anchor && !applied_batch_table_.HasProducer(batch.producer_id())) return false;
+    if (!batch.only_if_first() || !applied_batch_table_.HasProducer(batch.producer_id())) {
+      return false;
+    }
     for (const Waiter& waiter : waiters) {
       AddRefusal(unassigned_answers_, waiter, batch, wire::Outcome::CONFLICT,
-                 has_used_anchor
-                     ? "only_if_first is set, but the producer_id of an anchor is in use"
-                     : "only_if_first is set, but this producer_id has another applied batch");
+                 "only_if_first is set, but this producer_id has another applied batch");
       ++unassigned_answer_count_;
     }
     return true;
@@ -278,7 +265,7 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
       postponed.push_back(std::move(entry));
     } else if (const StatusOr<bool> is_admitted = admission.AdmitBatch(batch); !is_admitted.ok()) {
       Reject(unassigned_answers_, batch,
-             absl::IsAlreadyExists(is_admitted.status()) ? wire::Outcome::ROW_KEY_CONFLICT
+             absl::IsAlreadyExists(is_admitted.status()) ? wire::Outcome::SEARCH_OUTDATED
                                                          : wire::Outcome::LIMIT_EXCEEDED,
              GetMessage(is_admitted.status()));
     } else if (!*is_admitted) {

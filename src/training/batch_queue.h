@@ -83,8 +83,7 @@ class BatchQueue {
     uint64_t content_hash = 0;
     uint64_t encoded_content_hash = 0;
     bool returns_logits = false;
-    // The producers that must have no applied batch. Empty without only_if_first.
-    std::vector<std::string> condition_producer_ids;
+    std::pair<bool, uint64_t> conditions;  // Its only_if_first and FileRows::run.
     uint32_t repeat_count = 0;
   };
   // All batches of the producer are refused, because each bisection costs several attempts.

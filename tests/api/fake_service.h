@@ -14,7 +14,6 @@
 #include <vector>
 
 #include "api/http_server.h"
-#include "base/error_name.h"
 #include "model/rows.h"
 #include "tools/client/endpoint.h"
 
@@ -94,41 +93,15 @@ class FakeService final : public runtime::GatewayService {
     status_ = std::move(status);
   }
 
-  void ExpireIdempotencyRecords() {
-    const std::lock_guard lock(mutex_);
-    for (auto& [producer_id, idempotency_records] : idempotency_records_) {
-      for (auto& [sequence, idempotency_record] : idempotency_records)
-        idempotency_record.version.reset();
-    }
-  }
-
-  void ExpireRowKeys() {
-    const std::lock_guard lock(mutex_);
-    row_keys_.clear();
-  }
-
-  uint64_t GetQueriedKeyCount() {
-    const std::lock_guard lock(mutex_);
-    return queried_key_count_;
-  }
-
   Version GetVersion() {
     const std::lock_guard lock(mutex_);
     return version_;
   }
 
-  // Undoes the batches after `version`.
-  void RollBack(Version version) {
-    const std::lock_guard lock(mutex_);
-    for (AppliedBatch& batch : applied_batches_) batch.is_undone |= batch.version > version;
-  }
-
-  // Of all applied batches that are not undone, in the order of application.
+  // Of all applied batches, in the order of application.
   std::vector<float> GetAppliedLogits() {
     const std::lock_guard lock(mutex_);
-    std::string rows;
-    for (const AppliedBatch& batch : applied_batches_) rows += batch.is_undone ? "" : batch.rows;
-    return ComputeFakeLogits(rows);
+    return ComputeFakeLogits(applied_rows_);
   }
 
   void Score(runtime::ScoreRequest request,
@@ -147,41 +120,22 @@ class FakeService final : public runtime::GatewayService {
     const Status outcome = TakeOutcome();
     if (!outcome.ok() && outcome.code() != StatusCode::kDeadlineExceeded) return on_reply(outcome);
     const auto& idempotency_records = idempotency_records_[request.producer_id];
-    const bool has_used_anchor = std::ranges::any_of(request.anchors, [this](const auto& anchor) {
-      return metadata_.contains(anchor.producer_id());
-    });
-    if (request.only_if_first && (has_used_anchor || !idempotency_records.empty()) &&
+    if (request.only_if_first && !idempotency_records.empty() &&
         !idempotency_records.contains(request.sequence)) {
       return on_reply(absl::AlreadyExistsError("not the first batch"));
-    }
-    const wire::RowKeys row_keys = request.row_keys.value_or(wire::RowKeys());
-    if (!idempotency_records.contains(request.sequence) && HasKeyConflict(row_keys)) {
-      return on_reply(absl::AlreadyExistsError("a unique row key is in use"));
     }
     const std::string content = request.rows + request.labels;
     const auto [entry, is_new] = idempotency_records_[request.producer_id].emplace(
         request.sequence, IdempotencyRecord{content, version_.GetNext()});
-    if (!entry->second.version) {
-      return on_reply(AttachErrorName(absl::AlreadyExistsError("the content is no longer known"),
-                                      kBatchContentUnknown));
-    }
     if (entry->second.content != content)
       return on_reply(absl::AlreadyExistsError("other content"));
     if (is_new) {
       metadata_.emplace(request.producer_id, request.producer_metadata);
       version_ = version_.GetNext();
-      applied_batches_.push_back({request.producer_id, version_, request.rows});
-      for (const uint64_t key : row_keys.keys()) {
-        row_keys_.emplace(key, std::pair(applied_batches_.size() - 1, row_keys.tag()));
-      }
-      for (const wire::Anchor& anchor : request.anchors) {
-        metadata_.emplace(anchor.producer_id(), anchor.producer_metadata());
-        applied_batches_.push_back({anchor.producer_id(), version_});
-        idempotency_records_[anchor.producer_id()][0] = {.version = version_};
-      }
+      applied_rows_ += request.rows;
     }
     if (!outcome.ok()) return on_reply(outcome);
-    runtime::TrainReply reply{version_, *entry->second.version, !is_new};
+    runtime::TrainReply reply{version_, entry->second.version, !is_new};
     if (is_new && request.return_logits) reply.logits = ComputeFakeLogits(request.rows);
     on_reply(std::move(reply));
   }
@@ -209,55 +163,14 @@ class FakeService final : public runtime::GatewayService {
       }
       reply.ranges.back().set_last(sequence);
     }
-    std::array<bool, 2> has_batches{};  // By is_undone.
-    for (const AppliedBatch& batch : applied_batches_) {
-      has_batches[batch.is_undone] |= batch.producer_id == producer_id;
-    }
-    if (has_batches[1]) {
-      reply.rolled_back = has_batches[0] ? wire::ProducerState::SOME : wire::ProducerState::ALL;
-    }
-    on_reply(std::move(reply));
-  }
-
-  void FindRowTags(runtime::RowKeyQuery query,
-                   runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
-    const std::lock_guard lock(mutex_);
-    runtime::ProducerReply reply{version_};
-    queried_key_count_ += query.keys.size();
-    for (const uint64_t key : query.keys) {
-      auto [entry, end] = row_keys_.equal_range(key);
-      while (entry != end && (applied_batches_[entry->second.first].is_undone ||
-                              entry->second.second == query.excluded_tag))
-        ++entry;
-      reply.row_tags.push_back(entry == end ? 0 : entry->second.second);
-    }
     on_reply(std::move(reply));
   }
 
  private:
-  struct AppliedBatch {
-    std::string producer_id;
-    Version version;
-    std::string rows;
-    bool is_undone = false;
-  };
   struct IdempotencyRecord {
     std::string content;
-    std::optional<Version> version;  // Absent once the idempotency record has expired.
+    Version version;
   };
-
-  bool HasKeyConflict(const wire::RowKeys& row_keys) const {
-    for (uint32_t index = 0; index < row_keys.unique_key_count(); ++index) {
-      for (auto [entry, end] = row_keys_.equal_range(row_keys.keys(static_cast<int>(index)));
-           entry != end; ++entry) {
-        const auto [batch_index, tag] = entry->second;
-        const AppliedBatch& batch = applied_batches_[batch_index];
-        const bool is_later = batch.version.value() > row_keys.unique_after_version();
-        if (is_later && !batch.is_undone && tag != row_keys.tag()) return true;
-      }
-    }
-    return false;
-  }
 
   Status TakeOutcome() {
     if (outcomes_.empty()) return OkStatus();
@@ -273,12 +186,9 @@ class FakeService final : public runtime::GatewayService {
   std::deque<StatusCode> outcomes_;
   runtime::StatusReply status_;
   Version version_{1};
-  uint64_t queried_key_count_ = 0;
   std::map<std::string, std::map<uint64_t, IdempotencyRecord>> idempotency_records_;
   std::map<std::string, std::string> metadata_;  // By producer id.
-  std::vector<AppliedBatch> applied_batches_;
-  // The index in applied_batches_ and the tag, oldest first.
-  std::multimap<uint64_t, std::pair<size_t, uint64_t>> row_keys_;
+  std::string applied_rows_;
 };
 
 class GatewayFixture : public testing::Test {

@@ -1,4 +1,6 @@
 // No connection can take what the others need.
+#include <absl/strings/escaping.h>
+
 #include <list>
 
 #include "api/inference/open_inference.pb.h"
@@ -91,7 +93,14 @@ TEST_F(IsolationTest, ASmallRequestIsServedWhileAnotherConnectionHoldsAllBuffers
 TEST_F(IsolationTest, RowKeysCountTowardTheBufferLimit) {
   options.thread_count = 1;
   options.limits = {.max_connections = 50, .max_buffered_bytes = 200'000};
-  // 100 rows are charged at about 2,000 bytes, and their keys at 3,200.
+  // 100 rows are charged at about 2,000 bytes, and their keys at 1,600.
+  wire::FileRows file_rows;
+  file_rows.set_run(1);
+  file_rows.set_source(1);
+  file_rows.set_last_sequence(1000);
+  file_rows.set_id_column("id");
+  file_rows.mutable_id_keys()->Resize(100, 1);
+  file_rows.mutable_content_keys()->Resize(100, 1);
   std::string transactions = "{}";
   std::string labels = "0";
   for (int count = 1; count < 100; ++count) {
@@ -107,8 +116,8 @@ TEST_F(IsolationTest, RowKeysCountTowardTheBufferLimit) {
     client.Send(FormatPost(
         "/v1/train",
         fmt::format(
-            R"({{"producer_id":"p","sequence":{},"transactions":[{}],"labels":[{}],"row_keys":"{}","row_tag":"{:016x}"}})",
-            sequence, transactions, labels, std::string(400 * 16, '1'), 1)));
+            R"({{"producer_id":"p","sequence":{},"transactions":[{}],"labels":[{}],"file_rows":"{}"}})",
+            sequence, transactions, labels, absl::Base64Escape(file_rows.SerializeAsString()))));
     // The only thread has read the batch once it answers a later connection.
     EXPECT_EQ(SocketClient(GetEndpoint()).Exchange(FormatGet("/v1/model")).status_code, 200);
   }

@@ -46,13 +46,12 @@ struct Controller {
 };
 
 TEST(RowKeyStorageTest, ControllerAtThePageLimitReplacesItsOldestPages) {
-  // Page i has only the key i, with the tag 1.
+  constexpr LearnedRowLimits kLimits;
+  // Page i has only the id key i.
   wire::AppliedBatchTableSnapshot snapshot = AppliedBatchTable(Version(1)).MakeSnapshot();
-  for (uint64_t key = 0; key < kMaxRowKeyPageCount; ++key) {
-    RowKeyGroups groups;
-    groups.Add()->add_keys(key);
-    groups[0].set_tag(1);
-    const AppliedBatchTablePage page(groups);
+  for (uint64_t key = 0; key < kLimits.max_page_count; ++key) {
+    const AppliedBatchTablePage page(std::array{RowGroup{.last_version = 1, .key_count = 1}},
+                                     std::array{runtime::RowKey{.id = key}});
     snapshot.add_page_hashes(page.hash());
     snapshot.add_pages()->assign(page.bytes());
   }
@@ -64,25 +63,29 @@ TEST(RowKeyStorageTest, ControllerAtThePageLimitReplacesItsOldestPages) {
     wire::Segment segment;
     segment.set_number(version);
     segment.set_last_version(version);
-    wire::RowKeys& row_keys =
-        *(*segment.add_batches() = MakeHeader("file", version)).mutable_row_keys();
-    row_keys.mutable_keys()->Resize(kRowKeysPerPage, 1000 * version);
-    row_keys.set_tag(version);
+    wire::FileRows& rows =
+        *(*segment.add_batches() = MakeHeader("file", version)).mutable_file_rows();
+    rows.mutable_id_keys()->Resize(kLimits.keys_per_page, 1000 * version);
+    rows.mutable_content_keys()->Resize(kLimits.keys_per_page, 0);
     wire::Record record = MakeRecord(version, version);
     record.set_previous_record_hash(controller.log.FindHash(Version(version - 1)).value());
     record.add_segments()->set_number(version);
     controller.log.AddSegment(segment, std::nullopt);
     controller.log.AddRecord(record);
-    for (size_t count = 0; count < kMaxRowKeyPageCount; ++count) controller.WriteFiles();
+    for (size_t count = 0; count < kLimits.max_page_count; ++count) controller.WriteFiles();
   }
   EXPECT_TRUE(controller.log.FindAppliedBatchTablePage(snapshot.page_hashes(0)));
 
   const Controller restarted(disk);
   const AppliedBatchTable& table = restarted.log.applied_batch_table();
-  EXPECT_EQ(table.pages().size(), kMaxRowKeyPageCount);
+  EXPECT_EQ(table.pages().size(), kLimits.max_page_count);
   EXPECT_EQ(table.dropped_page_count(), 0);
-  EXPECT_EQ(table.FindRowTags(std::vector<uint64_t>{0, 1, 2, 2000, 3000}),
-            (std::vector<uint64_t>{0, 0, 1, 2, 3}));
+  wire::LearnedRowsQuery query;
+  for (const uint64_t key : {0, 1, 2, 2000, 3000}) {
+    query.add_id_keys(key);
+    query.add_content_keys(0);
+  }
+  EXPECT_EQ(table.QueryLearnedRows(query).matches(), std::string({0, 0, 4, 4, 4}));
 }
 
 TEST(TablePageRepairTest, ControllersThatEachLackAnotherPageRepairEachOther) {

@@ -85,7 +85,8 @@ def test_a_file_sorted_by_label_is_refused_or_shuffled(run_on_file):
     scores = [float(record["score"]) for record in parse_csv(run_on_file("score", text))]
     assert 0.05 / 2 < statistics.mean(scores) < 0.05 * 2
     other_text = text.replace("\nc", "\nd")
-    assert "Applied 5000" in run_on_file("train", other_text, label="y", keep_order=True).stdout
+    result = run_on_file("train", other_text, label="y", keep_order=True, assume="new")
+    assert "Applied 5000" in result.stdout
 
 
 def test_a_filter_line_that_names_a_field_is_no_header(run_on_file):

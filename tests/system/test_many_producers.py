@@ -48,7 +48,7 @@ def create_producers(cluster):
 def train_file(cluster, path, row_count):
     rows = "".join(f"{path.stem}{index},t,1,{index % 2}\n" for index in range(row_count))
     path.write_text("customer,terminal,amount,y\n" + rows)
-    return cluster.run_client("train", path, label="y").stdout
+    return cluster.run_client("train", path, label="y", assume="new").stdout
 
 
 def test_files_are_applied_once_beyond_100000_producers(start_cluster, tmp_path):
@@ -58,8 +58,7 @@ def test_files_are_applied_once_beyond_100000_producers(start_cluster, tmp_path)
     assert "Applied 20 rows" in train_file(cluster, tmp_path / "new.csv", 20)
     gateway = cluster.get_gateway()
     metrics = gateway.send_request("/metrics").text.splitlines()
-    anchor_count = 19  # Of the two files.
-    assert f"neurocut_producers {PRODUCER_COUNT + 2 + anchor_count}" in metrics
+    assert f"neurocut_producers {PRODUCER_COUNT + 2}" in metrics
 
     # After three checkpoints, the stored applied batch table has every batch.
     for _ in range(3):

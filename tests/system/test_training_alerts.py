@@ -54,7 +54,7 @@ def train_file(cluster, path, seed, **options):
         writer.writeheader()
         for row, label in zip(batch["transactions"], batch["labels"], strict=True):
             writer.writerow(row | {"fraud": label})
-    cluster.run_client("train", path, label="fraud", **options)
+    cluster.run_client("train", path, label="fraud", assume="new", **options)
 
 
 @pytest.mark.parametrize(

@@ -69,8 +69,12 @@ def test_a_unix_time_may_have_float_notation(start_cluster, tmp_path):
     gateway = cluster.get_gateway()
     generator = random.Random(1)
     seconds = [1_711_936_800 + 60 * generator.randrange(100_000) for _ in range(200)]
-    rows = [{"time": second, "fraud": index % 2} for index, second in enumerate(seconds)]
-    cluster.run_client("train", write_table(tmp_path / "rows.csv", rows), label="fraud")
+    rows = [
+        {"id": index, "time": second, "fraud": index % 2} for index, second in enumerate(seconds)
+    ]
+    cluster.run_client(
+        "train", write_table(tmp_path / "rows.csv", rows), label="fraud", id_column="id"
+    )
     path = write_table(tmp_path / "rows.csv", [row | {"time": row["time"] * 1e9} for row in rows])
     result = cluster.run_client("train", path, label="fraud", exact_times=True, check=False)
     assert "Skipped 200 rows" in result.stdout

@@ -72,14 +72,10 @@ int CountAdmittedBatches(const runtime::TrainRequest& request, int max_count) {
 }
 
 // One producer may hold 128 MiB.
-TEST(BatchForwarderTest, RowKeysAndAnchorsCountTowardTheByteLimit) {
+TEST(BatchForwarderTest, RowKeysCountTowardTheByteLimit) {
   runtime::TrainRequest request{.producer_id = "ledger"};
-  request.row_keys.emplace().mutable_keys()->Resize((1 << 20) / sizeof(uint64_t), 1);
+  request.file_rows.emplace().mutable_id_keys()->Resize((1 << 20) / sizeof(uint64_t), 1);
   EXPECT_EQ(CountAdmittedBatches(request, 130), 128);
-
-  wire::Anchor anchor;
-  anchor.set_producer_id(std::string(1 << 20, 'a'));
-  EXPECT_EQ(CountAdmittedBatches({.producer_id = "ledger", .anchors = {anchor}}, 130), 128);
 }
 
 }  // namespace

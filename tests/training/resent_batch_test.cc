@@ -114,16 +114,18 @@ TEST_F(ResentBatchTest, FailedConditionRefusesOnlyTheRequestsThatHaveIt) {
   EXPECT_EQ(RunStep(), std::vector{Outcome::APPLIED});
 }
 
-TEST_F(ResentBatchTest, UsedAnchorRefusesOnlyTheRequestsThatHaveIt) {
-  SubmitBatch(MakeHeader("used", 0));
-  for (const char* anchor_id : {"used", "unused"}) {
-    wire::Batch batch = MakeHeader("ledger", 0);
-    batch.set_only_if_first(true);
-    batch.add_anchors()->set_producer_id(anchor_id);
+TEST_F(ResentBatchTest, OutdatedSearchRefusesOnlyTheRequestsOfItsRun) {
+  const auto submit_batch = [this](const std::string& producer_id, uint64_t run) {
+    wire::Batch batch = MakeHeader(producer_id, 0);
+    batch.mutable_file_rows()->set_run(run);
+    batch.mutable_file_rows()->set_source(1);
     SubmitBatch(batch);
-  }
+  };
+  submit_batch("earlier", /*run=*/1);
   EXPECT_EQ(RunStep(), std::vector{Outcome::APPLIED});
-  EXPECT_EQ(RunStep(), (std::vector{Outcome::CONFLICT, Outcome::OVERLOADED}));
+  submit_batch("file", /*run=*/2);
+  submit_batch("file", /*run=*/3);
+  EXPECT_EQ(RunStep(), (std::vector{Outcome::SEARCH_OUTDATED, Outcome::OVERLOADED}));
 }
 
 }  // namespace

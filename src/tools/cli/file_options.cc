@@ -41,6 +41,10 @@ CLI::Option* AddLabelOptions(CLI::App& command, TableOptions& table) {
 void AddFileOptions(CLI::App& command, FileOptions& options) {
   command.add_option("FILE", options.path, "CSV or JSON Lines file, or - for standard input")
       ->required();
+  AddReadingOptions(command, options);
+}
+
+void AddReadingOptions(CLI::App& command, FileOptions& options) {
   AddNumberFormatOptions(command, options.table);
   command
       .add_option("--retry-seconds", options.retry_seconds,

@@ -23,6 +23,8 @@ void AddNumberFormatOptions(CLI::App& command, TableOptions& table);
 // Returns the --label option, which is required.
 CLI::Option* AddLabelOptions(CLI::App& command, TableOptions& table);
 void AddFileOptions(CLI::App& command, FileOptions& options);
+// All of those but the path.
+void AddReadingOptions(CLI::App& command, FileOptions& options);
 
 struct ClusterConnection {
   ModelDescription model;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <thread>
 
 #include "base/notes.h"
 #include "model/rows.h"
@@ -62,8 +63,8 @@ void PrintMetrics(std::string_view name, std::span<const Prediction> predictions
 }
 
 void PrintSummary(const TrainSummary& summary, double seconds) {
-  fmt::print("Read {} rows, {} positive, as producer {}\n", summary.row_count,
-             summary.positive_count, summary.producer_id);
+  fmt::print("Read {} rows, {} positive{}{}\n", summary.row_count, summary.positive_count,
+             summary.producer_id.empty() ? "" : ", as producer ", summary.producer_id);
   if (summary.skipped_row_count > 0) {
     fmt::print("Skipped {} rows that were already applied\n", summary.skipped_row_count);
   }
@@ -73,9 +74,8 @@ void PrintSummary(const TrainSummary& summary, double seconds) {
   PrintMetrics("second half:", std::span(summary.predictions).subspan(summary.second_half_index));
 }
 
-Status RunTrain(const FileOptions& file, TrainFileOptions options) {
+Status RunTrain(const FileOptions& file, TrainOptions options) {
   ProgressDisplay display;
-  options.path = file.path;
   options.table = file.table;
   options.on_note = [&](const std::string& note) { display.PrintNote(note); };
   std::optional<uint64_t> done_count;
@@ -83,8 +83,12 @@ Status RunTrain(const FileOptions& file, TrainFileOptions options) {
     done_count = summary.applied_row_count + summary.skipped_row_count;
     display.Update(summary);
   };
+  options.on_conflict = [](int conflict_count) {
+    // The other run is ahead, so searching at once would only find the next conflict.
+    std::this_thread::sleep_for(std::min(conflict_count - 1, 10) * 200ms);
+  };
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ConnectToCluster(file, options.on_note));
-  const StatusOr<TrainSummary> summary = TrainFile(*cluster.client, cluster.model, options);
+  const StatusOr<TrainSummary> summary = TrainFiles(*cluster.client, cluster.model, options);
   display.EraseBar();
   if (summary.ok()) {
     PrintSummary(*summary, display.GetElapsedSeconds());
@@ -99,10 +103,24 @@ Status RunTrain(const FileOptions& file, TrainFileOptions options) {
 }  // namespace
 
 void AddTrainCommand(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("train", "Train on the labelled rows of a file");
+  CLI::App& command = *app.add_subcommand("train", "Train on the labelled rows of files");
   const auto file = std::make_shared<FileOptions>();
-  const auto options = std::make_shared<TrainFileOptions>();
+  const auto options = std::make_shared<TrainOptions>();
+  command
+      .add_option("FILE", options->paths,
+                  "CSV or JSON Lines files, in order, or - for standard input")
+      ->required();
   AddLabelOptions(command, file->table);
+  command.add_option("--id-column", options->id_column,
+                     "Column that identifies each event (default: that of an earlier run)");
+  command.add_option("--time-column", options->time_column,
+                     "Column with each event's time (default: that of an earlier run)");
+  command
+      .add_option("--assume", options->statements,
+                  "Where the cluster cannot tell which rows are new: new, learned-rows=N or "
+                  "learned-until=TIME. Also corrected, which skips known ids with other values")
+      ->type_name("STATEMENT")
+      ->allow_extra_args(false);
   file->table.row_order = RowOrder::kFileUnlessGrouped;
   CLI::Option* shuffle = command.add_flag_callback(
       "--shuffle", [file] { file->table.row_order = RowOrder::kShuffled; },
@@ -114,10 +132,8 @@ void AddTrainCommand(CLI::App& app) {
       ->excludes(shuffle);
   command.add_flag("--merge-spellings", options->merges_spellings,
                    "Accept categories such as 1.1 and 1.10 as one value, whatever their labels");
-  command.add_flag("--assume-no-rollback", options->assumes_no_rollback,
-                   "Skip applied rows that predate the cluster's record of rollbacks");
-  command.add_option("--producer-id", options->producer_id,
-                     "Producer id (default: a hash of the rows)");
+  command.add_option("--producer-id", options->source_name,
+                     "Name under which a file may grow (default: its base name)");
   command.add_option("--batch-rows", options->batch_rows, "Rows in each batch (default: 100)")
       ->check(CLI::Range(1U, model::kMaxRowsPerRequest));
   CLI::Option* step_rows =
@@ -132,7 +148,7 @@ void AddTrainCommand(CLI::App& app) {
                   "Like --step-rows, but send no rows ahead for the next step")
       ->check(CLI::Range(1U, model::kMaxRowsPerStep))
       ->excludes(step_rows);
-  AddFileOptions(command, *file);
+  AddReadingOptions(command, *file);
   SetCommandAction(command, [file, options] { return RunTrain(*file, *options); });
 }
 

@@ -13,43 +13,50 @@
 
 namespace neurocut::tools {
 
+inline constexpr uint32_t kDefaultBatchRows = 100;
+
 struct TrainSummary {
-  std::string producer_id;  // The given one, or that of the last rows; see file_producers.h.
+  std::string producer_id;  // That of the last rows. Empty if no run has sent a row of the files.
   uint64_t row_count = 0;
   uint64_t positive_count = 0;
   uint64_t applied_row_count = 0;
-  // Applied by an earlier run, or by an attempt whose acknowledgement was lost.
+  // Not new, or applied by an attempt whose acknowledgement was lost.
   uint64_t skipped_row_count = 0;
   uint64_t version = 0;
   // The applied rows before they were learned, in the order of sending.
   std::vector<Prediction> predictions;
-  // The index in `predictions` at which the second half of the file starts.
+  // The index in `predictions` at which the second half of all rows starts.
   size_t second_half_index = 0;
   double log_loss_sum = 0;
 };
 
-struct TrainFileOptions {
-  std::string path;
+struct TrainOptions {
+  std::vector<std::string> paths;
   TableOptions table;
-  std::optional<std::string> producer_id;  // By default derived from the content.
+  // If empty, the column that the cluster remembers, if any.
+  std::string id_column;
+  std::string time_column;
+  std::vector<std::string> statements;     // See Statements::Parse.
+  std::optional<std::string> source_name;  // By default each file's base name.
   std::optional<uint32_t> batch_rows;
-  std::optional<uint64_t> step_rows;  // The most that one step takes from this file.
+  std::optional<uint64_t> step_rows;  // The most that one step takes from a file.
   // Instead of step_rows: the same limit, but no rows are sent ahead for the next step.
   std::optional<uint64_t> max_rows_in_flight;
-  bool merges_spellings = false;     // Skips CheckSpellings.
-  bool assumes_no_rollback = false;  // Skips CheckRollbacksAreRecorded.
+  bool merges_spellings = false;  // Ignores SpooledFile::spelling_error.
   NoteHandler on_note = [](const std::string&) {};
   // Called before the first batch and after each one.
   std::function<void(const TrainSummary&)> on_progress = [](const TrainSummary&) {};
+  // Called before another search, with the count of conflicts with other runs so far.
+  std::function<void(int)> on_conflict = [](int) {};
 };
 
 // Small steps learn better and large steps finish sooner, so this grows with the square root.
 uint64_t ChooseStepRows(uint64_t row_count);
 
-// Validates the whole input, and then sends the batches that are not applied yet. Succeeds only if
-// the model then has each row once. Fails with kAlreadyExists, before it sends a new row, if that
-// is in doubt. After any error, another call applies no row twice, and `client` must not be reused.
-StatusOr<TrainSummary> TrainFile(BlockingClient& client, const ModelDescription& model,
-                                 const TrainFileOptions& options);
+// Validates all inputs, and then sends their new rows (docs/training-files.md). Succeeds only if
+// the model then has each row once. Fails with kAlreadyExists, before it sends a row, if that is in
+// doubt. After any error, another call applies no row twice, and `client` must not be reused.
+StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription& model,
+                                  const TrainOptions& options);
 
 }  // namespace neurocut::tools

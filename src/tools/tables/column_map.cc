@@ -1,7 +1,5 @@
 #include "tools/tables/column_map.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -12,7 +10,6 @@
 #include "model/feature_settings.h"
 #include "model/timestamps.h"
 #include "tools/tables/cell_text.h"
-#include "tools/tables/row_identity.h"
 
 namespace neurocut::tools {
 namespace {
@@ -25,12 +22,6 @@ constexpr uint64_t kMinRenamedRowCount = 10;
 
 std::string JoinNames(const auto& names) {
   return fmt::to_string(fmt::join(names | std::views::transform(api::QuoteExcerpt), ", "));
-}
-
-bool EqualsIgnoringAsciiCase(std::string_view column, const std::string& name) {
-  return column == name ||
-         absl::EqualsIgnoreCase(absl::StripAsciiWhitespace({column.data(), column.size()}),
-                                absl::StripAsciiWhitespace(name));
 }
 
 Status MakeDuplicateError(std::string_view name) {
@@ -59,8 +50,10 @@ ColumnMap::ColumnMap(TableOptions options)
       id_occurrences_(options_.id_columns.size()) {
   names_.insert(names_.end(), options_.features.numeric.begin(), options_.features.numeric.end());
   if (!options_.label_column.empty()) names_.push_back(options_.label_column);
+  for (const std::string& column : options_.id_columns) {
+    normalized_id_columns_.push_back(NormalizeText(column));
+  }
   slot_occurrences_.resize(names_.size());
-  is_case_folded_.resize(names_.size());
   next_slots_.resize(names_.size() + 1);
   for (size_t slot = 0; slot < names_.size(); ++slot) {
     exact_slots_.emplace(names_[slot], slot);
@@ -92,11 +85,11 @@ StatusOr<ColumnUse> ColumnMap::AddColumn(std::string_view column) {
     if (!slot_occurrences_[*use.slot].AddLine(line_number_)) {
       return MakeDuplicateError(names_[*use.slot]);
     }
-    is_case_folded_[*use.slot] = !EqualsIgnoringAsciiCase(column, names_[*use.slot]);
     has_field_ |= *use.slot < field_count_;
   }
+  const std::string normalized_column = id_occurrences_.empty() ? "" : NormalizeText(column);
   for (size_t index = 0; index < id_occurrences_.size() && !use.id_index; ++index) {
-    if (NormalizeText(column) != NormalizeText(options_.id_columns[index])) continue;
+    if (normalized_column != normalized_id_columns_[index]) continue;
     if (!id_occurrences_[index].AddLine(line_number_)) return MakeDuplicateError(column);
     use.id_index = index;
   }
@@ -124,7 +117,8 @@ Status ColumnMap::FinishColumns() const {
   }
   for (size_t index = 0; index < id_occurrences_.size(); ++index) {
     if (id_occurrences_[index].last_line_number == line_number_) continue;
-    return MakeError(StatusCode::kInvalidArgument, "the id column {} is missing",
+    return MakeError(StatusCode::kInvalidArgument, "the {} column {} is missing",
+                     options_.id_columns[index] == options_.time_column ? "time" : "id",
                      api::QuoteExcerpt(options_.id_columns[index]));
   }
   if (has_field_ || !first_ignored_column_) return OkStatus();
@@ -174,18 +168,10 @@ void ColumnMap::StartRow(uint64_t line_number, TableRow& row) const {
   row.ids.assign(id_occurrences_.size(), "");
   row.other_cells.clear();
   row.nested_keys.clear();
-  row.nested_cells.clear();
-  row.decimal_comma_slots.clear();
-  row.case_folded_slots.clear();
-  row.field_text_hash = 0;
   row.line_number = line_number;
 }
 
 Status ColumnMap::SetCell(size_t slot, std::string_view text, TableRow& row) {
-  if (slot < field_count_) {
-    if (is_case_folded_[slot]) row.case_folded_slots.push_back(slot);
-    if (options_.keeps_other_cells) row.field_text_hash += HashCellText(names_[slot], text);
-  }
   const Status status = ConvertCell(slot, text, row);
   return status.ok() ? OkStatus() : AddContext(status, "column " + api::QuoteExcerpt(names_[slot]));
 }
@@ -196,10 +182,7 @@ Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row)
       options_.features.IsCanonical(names_[slot])) {
     number_text = ReplaceDecimalComma(text);
   }
-  if (number_text) {
-    text = *number_text;
-    row.decimal_comma_slots.push_back(slot);
-  }
+  if (number_text) text = *number_text;
   if (slot == field_count_) {
     ASSIGN_OR_RETURN(row.label, labels_.ParseLabel(text, row.line_number));
   } else if (IsNumeric(slot)) {

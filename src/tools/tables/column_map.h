@@ -80,6 +80,7 @@ class ColumnMap {
   TableOptions options_;
   size_t field_count_;
   std::vector<std::string> names_;
+  std::vector<std::string> normalized_id_columns_;
   absl::flat_hash_map<std::string, size_t> exact_slots_;
   // Nullopt if several names have this normalized form.
   absl::flat_hash_map<std::string, std::optional<size_t>> normalized_slots_;
@@ -87,7 +88,6 @@ class ColumnMap {
   // keys thus need no lookup.
   std::vector<std::optional<size_t>> next_slots_;
   LabelParser labels_;
-  std::vector<bool> is_case_folded_;  // By slot, for the current header or object.
   std::vector<Occurrences> slot_occurrences_;
   std::vector<Occurrences> id_occurrences_;
   std::vector<std::pair<std::string, Occurrences>> ignored_columns_;

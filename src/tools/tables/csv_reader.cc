@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "api/http/json_text.h"
+#include "base/bytes.h"
 #include "tools/tables/column_map.h"
 #include "tools/tables/csv_header.h"
 #include "tools/tables/csv_records.h"
@@ -16,6 +17,11 @@ bool MayHaveThousandsPoint(std::string_view text) {
   if (text.starts_with('-')) text.remove_prefix(1);
   const size_t point = text.find('.');
   return point <= 3 && text.size() == point + 4 && text.front() != '0' && api::IsJsonNumber(text);
+}
+
+uint64_t HashCells(const std::vector<std::string>& cells, uint64_t hash) {
+  for (const std::string& cell : cells) hash = HashBytes(cell, hash);
+  return hash;
 }
 
 class CsvReader final : public TableReader {
@@ -32,6 +38,7 @@ class CsvReader final : public TableReader {
     ASSIGN_OR_RETURN(const bool has_record, ReadRecord(record));
     NEUROCUT_CHECK(has_record);
     header_ = std::move(record.cells);
+    header_hash_ = HashCells(header_, 0);
     header_line_number_ = record.line_number;
     header_cell_count_ = header_.size();
     while (header_.back().empty()) header_.pop_back();
@@ -155,6 +162,7 @@ class CsvReader final : public TableReader {
       return MakeError(StatusCode::kInvalidArgument, "the row repeats the header");
     }
     columns_.StartRow(record.line_number, row);
+    row.text_hash = HashCells(cells, header_hash_);
     const bool is_terminated = std::string_view("\n\r\"").contains(lines_.last_byte());
     row.may_be_truncated = !is_terminated && parser_.records().empty() && start_.lines.empty() &&
                            (uses_.back().slot != columns_.field_count() ||
@@ -189,6 +197,7 @@ class CsvReader final : public TableReader {
   std::vector<std::string> header_;  // Without trailing empty cells.
   size_t header_cell_count_ = 0;     // With them.
   uint64_t header_line_number_ = 0;
+  uint64_t header_hash_ = 0;
   // Of the first row that has a value.
   size_t row_cell_count_ = 0;
   uint64_t first_row_line_number_ = 0;

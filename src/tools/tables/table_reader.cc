@@ -1,6 +1,7 @@
 #include "tools/tables/table_reader.h"
 
 #include "api/http/json_reader.h"
+#include "base/bytes.h"
 #include "base/text_lines.h"
 #include "model/timestamps.h"
 #include "tools/tables/column_map.h"
@@ -32,29 +33,6 @@ Status ReadCellText(api::JsonValue& value, std::string_view key, std::string_vie
   return status.ok() ? status : AddContext(status, "column " + api::QuoteExcerpt(key));
 }
 
-Status KeepNestedCells(api::JsonValue& value, const std::string& path, int depth, TableRow& row) {
-  constexpr int kMaxDepth = 32;  // Bounds the stack. Deeper values are skipped.
-  const std::string_view token = api::GetToken(value);
-  if (token != "{" && token != "[") {
-    std::string_view text;
-    const Status status = ReadCellText(value, path, text);
-    row.nested_cells.emplace_back(path, status.ok() ? text : token);
-    return OkStatus();
-  }
-  if (depth == kMaxDepth) return OkStatus();
-  if (token == "[") {
-    size_t index = 0;
-    return api::ReadArray(value, path, [&](api::JsonValue& element) {
-      return KeepNestedCells(element, fmt::format("{}.{}", path, index++), depth + 1, row);
-    });
-  }
-  return api::ReadObject(value, [&](api::JsonMember& member) -> Status {
-    std::string_view key;
-    RETURN_IF_ERROR(api::ReadKey(member, key));
-    return KeepNestedCells(member.value(), fmt::format("{}.{}", path, key), depth + 1, row);
-  });
-}
-
 class JsonLinesReader final : public TableReader {
  public:
   // `lines` is at the first row.
@@ -71,6 +49,9 @@ class JsonLinesReader final : public TableReader {
     }
     columns_.StartRow(lines_.line_number(), row);
     columns_.StartColumns(row.line_number);
+    // A writer may append the line ending later.
+    const std::string_view line = lines_.line();
+    row.text_hash = HashBytes(line.substr(0, line.find_last_not_of(" \t\r") + 1));
     Status status = api::ReadDocument(
         parser_, lines_.line(), [&](api::JsonMember& member) { return ReadMember(member, row); });
     if (status.ok()) status = columns_.FinishColumns();
@@ -110,7 +91,7 @@ class JsonLinesReader final : public TableReader {
     const std::string_view token = api::GetToken(value);
     if (token == "{" || token == "[") {
       row.nested_keys.push_back(key);
-      return KeepNestedCells(value, std::string(key), /*depth=*/0, row);
+      return OkStatus();
     }
     std::string_view text;
     const Status status = ReadCellText(value, key, text);

@@ -34,6 +34,7 @@ struct TableOptions {
   std::vector<std::string> negative_values;
   // Columns that every row must have, for TableRow::ids.
   std::vector<std::string> id_columns;
+  std::string time_column;  // The one of id_columns that errors call the time column, if any.
   // The decimal separator of numbers. If neither is set it is a point, except that a number like
   // 1.234 is an error in a file with semicolons, where the point may separate thousands.
   bool has_decimal_comma = false;
@@ -45,7 +46,7 @@ struct TableOptions {
   bool has_quoted_line_breaks = false;
   // Each numeric field holds a JSON array of numbers. Requires JSON Lines.
   bool has_array_values = false;
-  // Fill TableRow::other_cells, nested_keys and nested_cells.
+  // Fill TableRow::other_cells and nested_keys.
   bool keeps_other_cells = false;
   RowOrder row_order = RowOrder::kFile;
   // Optional. Called within ReadRow after each 20 ms of waiting for a pipe. An error fails ReadRow.
@@ -56,12 +57,9 @@ struct TableRow {
   // One for each field: the categorical fields, then the numeric fields. Empty for an absent
   // value. A number is spelled as the shortest JSON text of its float64 value.
   std::vector<std::string> values;
-  // The categorical values that have a point where the file has a decimal comma.
-  std::vector<size_t> decimal_comma_slots;
-  // The fields whose column matches only by Unicode case folding, which earlier releases lacked.
-  std::vector<size_t> case_folded_slots;
-  // The sum of HashCellText of the fields' unconverted cells. Requires keeps_other_cells.
-  uint64_t field_text_hash = 0;
+  // Of the row's line in JSON Lines, and of its cells and the header's in CSV. `neurocut train`
+  // stores it, so it must never change.
+  uint64_t text_hash = 0;
   bool label = false;
   uint64_t line_number = 0;
   // The input ends in this row, without a line feed, and a part of its last cell would be valid.
@@ -72,8 +70,6 @@ struct TableRow {
   std::vector<std::pair<std::string_view, std::string_view>> other_cells;
   // Likewise, the key of each JSON object or array.
   std::vector<std::string_view> nested_keys;
-  // Likewise, the scalars within those, with paths such as "_id.$oid" and "tags.0".
-  std::vector<std::pair<std::string, std::string_view>> nested_cells;
 };
 
 // Reads UTF-8 text. A file whose first character is '{' is JSON Lines, and any other is CSV with a

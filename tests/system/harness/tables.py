@@ -27,23 +27,6 @@ def invert_labels(rows, row_indices):
     ]
 
 
-class RowsLearnedTwiceError(Exception):
-    """The cause of an expected failure, as distinct from a failed set-up."""
-
-
-class NewRowsRefusedError(Exception):
-    """`train` refused a file that has only new rows."""
-
-
-class NewRowsSkippedError(Exception):
-    """`train` exited with 0, and applied none of the new rows."""
-
-
-def check_row_count(applied_row_count, max_row_count):
-    if applied_row_count > max_row_count:
-        raise RowsLearnedTwiceError(f"{applied_row_count} rows applied, over {max_row_count}")
-
-
 def write_table(path, rows, delimiter=","):
     """Writes JSON Lines for the suffix .jsonl, and CSV for any other."""
     with path.open("w", newline="") as file:

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "tools/file_training/file_producers.h"
 #include "tools/tables/label_order.h"
 
 namespace neurocut::tools {
@@ -46,11 +45,6 @@ TEST(LabelOrderTest, RejectsSortedAndPartlySortedLabels) {
     labels.insert(labels.end(), 10'000, 0);
     EXPECT_FALSE(IsAccepted(labels));
   }
-}
-
-TEST(RowOrderTest, ShuffleHasAFixedPermutation) {
-  // With another permutation, completing an interrupted run would repeat rows and omit others.
-  EXPECT_THAT(MakePartPermutation(6), testing::ElementsAre(1, 4, 0, 5, 2, 3));
 }
 
 }  // namespace

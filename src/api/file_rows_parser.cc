@@ -1,0 +1,65 @@
+#include "api/file_rows_parser.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/gateway_service.h"
+#include "runtime/row_key.h"
+
+namespace neurocut::api {
+namespace {
+
+constexpr size_t kMaxColumnNameBytes = 256;
+// For all members but the keys.
+constexpr size_t kMaxOverheadBytes = 2048;
+
+}  // namespace
+
+StatusOr<wire::FileRows> ParseFileRows(std::string_view text, uint64_t sequence, size_t row_count) {
+  std::string bytes;
+  wire::FileRows rows;
+  if (text.size() > 2 * (row_count * sizeof(runtime::RowKey) + kMaxOverheadBytes) ||
+      !absl::Base64Unescape({text.data(), text.size()}, &bytes) || !rows.ParseFromString(bytes)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "file_rows is not a FileRows message for {} rows in base64", row_count);
+  }
+  if (rows.run() == 0 || rows.source() == 0) {
+    return absl::InvalidArgumentError("the run and source of file_rows must not be 0");
+  }
+  if (rows.last_sequence() < sequence || rows.last_sequence() > runtime::kMaxSequence) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the last_sequence of file_rows must be from {} to {}", sequence,
+                     runtime::kMaxSequence);
+  }
+  const size_t key_count = rows.id_column().empty() ? 0 : row_count;
+  if (std::cmp_not_equal(rows.id_keys_size(), key_count) ||
+      std::cmp_not_equal(rows.content_keys_size(), key_count)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "file_rows must have {} id_keys and as many content_keys", key_count);
+  }
+  if (std::max(rows.id_column().size(), rows.time_column().size()) > kMaxColumnNameBytes) {
+    return MakeError(StatusCode::kOutOfRange,
+                     "the name of the id or time column exceeds the limit of {} bytes",
+                     kMaxColumnNameBytes);
+  }
+  return rows;
+}
+
+StatusOr<wire::LearnedRowsQuery> ParseLearnedRowsQuery(const std::string& body) {
+  constexpr size_t kMaxBodyBytes =
+      runtime::kMaxQueriedRowKeyCount * sizeof(runtime::RowKey) + kMaxOverheadBytes;
+  if (body.size() > kMaxBodyBytes) {
+    return MakeError(StatusCode::kOutOfRange, "the body exceeds the limit of {} bytes",
+                     kMaxBodyBytes);
+  }
+  wire::LearnedRowsQuery query;
+  if (!query.ParseFromString(body) || query.id_keys_size() != query.content_keys_size()) {
+    return absl::InvalidArgumentError(
+        "the body is not a LearnedRowsQuery message with as many id_keys as content_keys");
+  }
+  return query;
+}
+
+}  // namespace neurocut::api

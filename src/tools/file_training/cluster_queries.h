@@ -1,0 +1,41 @@
+// What `neurocut train` asks a cluster. No other request of `client` may be outstanding.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "runtime/row_key.h"
+#include "tools/client/blocking_client.h"
+#include "wire/learned_rows.pb.h"
+
+namespace neurocut::tools {
+
+// The reply to GET /v1/producers/ID.
+struct ProducerDescription {
+  struct Range {
+    uint64_t first = 0;
+    uint64_t last = 0;
+  };
+  enum class UndoneBatches { kNone, kSome, kAll };  // By rollbacks. kSome also stands for unknown.
+
+  std::vector<Range> ranges;  // Empty for an unused id.
+  std::string metadata;       // Bytes; empty if absent.
+  UndoneBatches undone_batches = UndoneBatches::kNone;
+};
+
+// Pipelines the queries. The ids must need no percent-encoding.
+StatusOr<std::vector<ProducerDescription>> FetchProducers(
+    BlockingClient& client, std::span<const std::string> producer_ids);
+
+StatusOr<wire::LearnedRowsReply> QueryLearnedRows(BlockingClient& client,
+                                                  const wire::LearnedRowsQuery& query = {});
+
+// Compares the keys with `row_indices` with those of the learned rows, and returns the results in
+// that order. It is fastest if those keys ascend.
+StatusOr<std::vector<runtime::RowMatch>> FetchRowMatches(BlockingClient& client,
+                                                         std::span<const runtime::RowKey> keys,
+                                                         std::span<const uint64_t> row_indices);
+
+}  // namespace neurocut::tools

@@ -1,0 +1,29 @@
+// The values of a file's time column.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace neurocut::tools {
+
+// The whole seconds, as Unix times, that a text may stand for. A date stands for all of its day.
+// Fractions are dropped, because exports keep different numbers of their digits.
+struct EventTime {
+  int64_t first = 0;
+  int64_t last = 0;
+  bool has_time_zone = false;  // Otherwise it is read in UTC.
+};
+
+// Accepts the texts that model::ParseTimeOfWeek does.
+StatusOr<EventTime> ParseEventTime(std::string_view text);
+
+// Also fails for a time after `now`, which would keep later files from being provably new.
+StatusOr<EventTime> ParsePastEventTime(std::string_view text, int64_t now);
+
+// In UTC, in a form that ParseEventTime accepts.
+std::string FormatEventTime(int64_t time);
+
+}  // namespace neurocut::tools

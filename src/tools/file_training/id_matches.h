@@ -1,0 +1,35 @@
+// Compares the ids of a command's rows with each other and with those of the learned rows.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "runtime/row_key.h"
+#include "tools/client/blocking_client.h"
+
+namespace neurocut::tools {
+
+// Immutable, and so thread-safe.
+class IdMatcher {
+ public:
+  // `keys` must outlive this object.
+  explicit IdMatcher(std::span<const runtime::RowKey> keys);
+
+  // By row index: how each row compares with the rows before it.
+  const std::vector<runtime::RowMatch>& local_matches() const { return local_matches_; }
+  // For a row whose local match is kChangedValues or kSameRow: the first row with its id.
+  uint64_t FindFirstRow(uint64_t row_index) const;
+
+  // By row index: how each row compares with the learned rows. It is kUnknownId for
+  // `ignored_rows`, and for a row whose id an earlier row has.
+  StatusOr<std::vector<runtime::RowMatch>> FetchLearnedMatches(
+      BlockingClient& client, const std::vector<bool>& ignored_rows) const;
+
+ private:
+  std::span<const runtime::RowKey> keys_;
+  std::vector<uint64_t> sorted_rows_;  // By id key, then by the id's spelling, then by index.
+  std::vector<runtime::RowMatch> local_matches_;
+};
+
+}  // namespace neurocut::tools

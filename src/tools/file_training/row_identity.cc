@@ -1,0 +1,121 @@
+#include "tools/file_training/row_identity.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "api/http/json_text.h"
+#include "base/bytes.h"
+#include "model/feature_settings.h"
+#include "tools/tables/cell_text.h"
+
+namespace neurocut::tools {
+namespace {
+
+bool IsDigits(std::string_view text) {
+  return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
+}
+
+// Removes only what no writer uses to distinguish ids: surrounding spaces, and the ".0" that pandas
+// gives an integer column with a missing value.
+std::string_view TrimId(std::string_view id) {
+  const absl::string_view stripped = absl::StripAsciiWhitespace({id.data(), id.size()});
+  id = {stripped.data(), stripped.size()};
+  if (id.ends_with(".0") && IsDigits(id.substr(0, id.size() - 2))) id.remove_suffix(2);
+  return id;
+}
+
+// Also removes what some programs change and others treat as significant.
+StatusOr<std::string> NormalizeId(std::string_view id, std::string& buffer) {
+  constexpr size_t kUuidDigitCount = 32;
+  if (model::IsMissingValue(id)) return absl::InvalidArgumentError("the id is empty");
+  const StatusOr<std::string_view> canonical = model::CanonicalizeCategory(id, buffer);
+  // A hexadecimal id such as 12e45678 is no number, but it has no sign either.
+  if (!canonical.ok() && id.contains('+')) return canonical.status();
+  std::string text = NormalizeText(canonical.value_or(id));
+  if (text.empty()) return absl::InvalidArgumentError("the id is empty");
+  if (IsDigits(text)) text.erase(0, text.find_first_not_of('0'));
+  if (text.size() > kUuidDigitCount) {
+    std::erase_if(text, [](char byte) { return byte == '-' || byte == '{' || byte == '}'; });
+  }
+  return text;
+}
+
+// pandas writes JSON with 10 decimal digits, and CSV with all.
+double RoundDecimals(double value) {
+  constexpr double kScale = 1e10;
+  const double whole = std::trunc(value);
+  return whole + std::nearbyint((value - whole) * kScale) / kScale + 0.0;
+}
+
+}  // namespace
+
+RowKeyHasher::RowKeyHasher(const TableOptions& options)
+    : categorical_count_(options.features.categorical.size()),
+      first_timestamp_slot_(categorical_count_ - options.features.timestamp_count),
+      has_array_values_(options.has_array_values) {
+  for (const std::string& name : options.features.categorical) {
+    category_rules_.push_back(options.features.ListsAsVerbatim(name)
+                                  ? std::nullopt
+                                  : std::optional(model::GetCategoryRules(options.features, name)));
+  }
+}
+
+void RowKeyHasher::AppendText(std::string_view text) {
+  for (std::string& bytes : readings_) {
+    AppendVarint(bytes, text.size() + 1);
+    bytes += text;
+  }
+}
+
+// The shortest text of a float32 may have been written from a float32 or from a float64, and the
+// two can round to different decimals.
+void RowKeyHasher::AppendNumber(std::string_view text) {
+  constexpr double kMaxFloat = std::numeric_limits<float>::max();
+  const std::optional<double> number = api::ParseFiniteNumber(text);
+  if (!number) return AppendText(text);
+  const double value = std::clamp(*number, -kMaxFloat, kMaxFloat);
+  const auto narrowed = static_cast<float>(value);
+  const bool may_be_float32 =
+      RoundDecimals(value) != value && api::ParseFiniteNumber(fmt::to_string(narrowed)) == value;
+  for (std::string& bytes : readings_) AppendVarint(bytes, 0);
+  AppendValue(readings_[0], static_cast<float>(RoundDecimals(value)));
+  AppendValue(readings_[1], static_cast<float>(RoundDecimals(may_be_float32 ? narrowed : value)));
+}
+
+void RowKeyHasher::AppendField(size_t slot, const std::string& text) {
+  if (has_array_values_) {
+    for (const auto token : absl::StrSplit(text, absl::ByAnyChar("[,]"))) {
+      AppendNumber({token.data(), token.size()});
+    }
+  } else if (slot >= categorical_count_) {
+    AppendNumber(text);
+  } else if (text.empty() || !category_rules_[slot]) {
+    AppendText(text);
+  } else if (slot < first_timestamp_slot_) {
+    AppendText(model::CanonicalizeCategory(text, buffer_, *category_rules_[slot]).value_or(text));
+  } else {
+    const StatusOr<EventTime> time = ParseEventTime(text);
+    AppendText(time.ok() ? fmt::to_string(time->first) : text);
+  }
+}
+
+StatusOr<runtime::RowKey> RowKeyHasher::HashRow(std::string_view id, const TableRow& row,
+                                                const std::optional<EventTime>& time) {
+  id = TrimId(id);
+  ASSIGN_OR_RETURN(const std::string normalized_id, NormalizeId(id, buffer_));
+  readings_.fill(row.label ? "1" : "0");
+  for (size_t slot = 0; slot < row.values.size(); ++slot) AppendField(slot, row.values[slot]);
+  if (time) AppendText(fmt::to_string(time->first));
+  using runtime::RowKey;
+  return RowKey{HashBytes(normalized_id),
+                HashBytes(id) << 32 | (readings_[0] == readings_[1] ? 0 : RowKey::kAmbiguousBit) |
+                    (HashBytes(readings_[0]) & RowKey::kFirstReadingMask) |
+                    (HashBytes(readings_[1]) & RowKey::kSecondReadingMask)};
+}
+
+}  // namespace neurocut::tools

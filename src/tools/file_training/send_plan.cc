@@ -1,0 +1,263 @@
+#include "tools/file_training/send_plan.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+
+#include "base/bytes.h"
+#include "tools/file_training/cluster_queries.h"
+#include "tools/file_training/refusals.h"
+
+namespace neurocut::tools {
+namespace {
+
+using Horizon = wire::LearnedRowsReply::Horizon;
+using enum runtime::RowMatch;
+
+bool HasUntimedRows(const Horizon& horizon) {
+  return horizon.has_untimed_stream_rows() || horizon.has_untimed_file_rows() ||
+         horizon.has_untimed_expired_rows();
+}
+
+// Each step removes rows from new_rows_, or fails.
+class Planner {
+ public:
+  Planner(BlockingClient& client, const RowSpool& spool, const IdMatcher& ids,
+          const PlanOptions& options)
+      : client_(client), spool_(spool), ids_(ids), options_(options) {
+    for (const SpooledFile& file : spool.files()) {
+      command_ =
+          HashBytes(ViewBytes(std::array{spool.GetPrefixHash(file, file.row_count())}), command_);
+    }
+  }
+
+  StatusOr<SendPlan> MakePlan() {
+    RETURN_IF_ERROR(SkipHandledRows());
+    RETURN_IF_ERROR(SkipKnownIds());
+    // This follows the search for ids, so it covers each id that has expired before or during it.
+    RETURN_IF_ERROR(ProveRowsAreNew());
+    ListNewRows();
+    return std::move(plan_);
+  }
+
+ private:
+  void AddNote(std::string_view reason, const std::vector<uint64_t>& rows) {
+    if (rows.empty()) return;
+    plan_.notes.push_back(
+        fmt::format("Skipping {} rows {}: {}", rows.size(), reason, spool_.FormatLines(rows)));
+  }
+
+  Status SkipHandledRows() {
+    for (const SpooledFile& file : spool_.files()) {
+      const uint64_t name_hash = HashBytes(
+          options_.source_name.value_or(std::filesystem::path(file.path).filename().string()));
+      ASSIGN_OR_RETURN(SourceHistory history, FetchSourceHistory(client_, spool_, file, name_hash));
+      for (const FilePlan& earlier : plan_.files) {
+        const RunRecord& record = earlier.record;
+        if (StartsWithRows(spool_, file, record) &&
+            (record.row_count == file.row_count() || record.name_hash == name_hash)) {
+          std::fill_n(history.handled_rows.begin(), record.row_count, true);
+        }
+      }
+      handled_rows_.insert(handled_rows_.end(), history.handled_rows.begin(),
+                           history.handled_rows.end());
+      histories_.push_back(std::move(history));
+      plan_.files.push_back({.record = {.is_shuffled = options_.is_shuffled,
+                                        .row_count = file.row_count(),
+                                        .prefix_hash = spool_.GetPrefixHash(file, file.row_count()),
+                                        .name_hash = name_hash,
+                                        .command = command_,
+                                        .searched_version = options_.searched_version},
+                             .source_hash = ComputeSourceHash(spool_, file),
+                             .first_row_index = file.begin});
+    }
+    new_rows_ = handled_rows_;
+    new_rows_.flip();
+    return OkStatus();
+  }
+
+  Status SkipKnownIds() {
+    std::vector<runtime::RowMatch> learned_matches(spool_.keys().size());
+    if (options_.has_learned_ids) {
+      ASSIGN_OR_RETURN(learned_matches, ids_.FetchLearnedMatches(client_, handled_rows_));
+    }
+    std::vector<uint64_t> duplicate_rows;
+    std::vector<uint64_t> changed_rows;
+    std::vector<uint64_t> first_rows;
+    std::vector<uint64_t> similar_rows;
+    for (const SpooledFile& file : spool_.files()) {
+      for (const uint64_t row : file.row_indices()) {
+        if (!new_rows_[row]) continue;
+        const auto local_match = spool_.keys().empty() ? kUnknownId : ids_.local_matches()[row];
+        const auto match =
+            spool_.keys().empty() ? kUnknownId : std::max(local_match, learned_matches[row]);
+        if (match != kSameRow && file.may_be_truncated && row + 1 == file.end) {
+          return MakeError(StatusCode::kInvalidArgument,
+                           "{} ends in an unquoted value without a line feed, so that value may be "
+                           "truncated. Train the file once its writer has finished. If the line is "
+                           "complete, append a line feed: echo >> FILE",
+                           spool_.FormatLines({row}));
+        }
+        if (match == kUnknownId || (match == kSimilarId && options_.statements.are_rows_new)) {
+          continue;
+        }
+        new_rows_[row] = false;
+        // Every run of a file finds the duplicates within it, whatever has expired.
+        has_only_new_rows_ &= local_match == kSameRow && ids_.FindFirstRow(row) >= file.begin;
+        if (local_match == kSameRow) duplicate_rows.push_back(row);
+        if (local_match == kChangedValues) first_rows.push_back(ids_.FindFirstRow(row));
+        if (match != kSameRow) (match == kSimilarId ? similar_rows : changed_rows).push_back(row);
+      }
+    }
+    if (!options_.statements.skips_changed_rows) {
+      if (!changed_rows.empty()) return MakeChangedRowsError(spool_, changed_rows, first_rows);
+      if (!similar_rows.empty()) return MakeSimilarIdsError(spool_, similar_rows);
+    }
+    AddNote("that repeat an earlier row and its id", duplicate_rows);
+    AddNote("whose id is known with other values", changed_rows);
+    AddNote("whose id is known in another spelling", similar_rows);
+    return OkStatus();
+  }
+
+  // Of all learned rows, or only of those that other commands have added since `run` searched.
+  StatusOr<Horizon> FetchHorizon(const std::optional<RunRecord>& run) {
+    const auto key = run ? std::pair(run->searched_version, run->command) : HorizonKey();
+    if (const auto found = horizons_.find(key); found != horizons_.end()) return found->second;
+    wire::LearnedRowsQuery query;
+    query.mutable_horizon()->set_id_column(spool_.id_column());
+    query.mutable_horizon()->set_time_column(spool_.time_column());
+    query.mutable_horizon()->set_after_version(key.first);
+    query.mutable_horizon()->set_excluded_command(key.second);
+    ASSIGN_OR_RETURN(const wire::LearnedRowsReply reply, QueryLearnedRows(client_, query));
+    return horizons_[key] = reply.horizon();
+  }
+
+  // Returns an earlier run that has shown the rows of a file to be new, and the index in the file
+  // from which on it has. Appended rows count as new at the source's last run.
+  std::pair<std::optional<RunRecord>, uint64_t> FindEarlierProof(size_t file_index) const {
+    std::optional<RunRecord> run = histories_[file_index].last_run;
+    if (!histories_[file_index].has_unknown_rows) {
+      // An interrupted run of the same command has judged the files that it did not reach too.
+      for (const SourceHistory& history : histories_) {
+        const std::optional<RunRecord>& other = history.last_run;
+        if (other && other->command == command_ && other->has_only_new_rows != 0 &&
+            (!run || run->searched_version < other->searched_version)) {
+          run = other;
+        }
+      }
+    }
+    return {run, run && run->has_only_new_rows == 0 ? run->row_count : 0};
+  }
+
+  bool IsAfter(uint64_t row, const Horizon& horizon) const {
+    return !HasUntimedRows(horizon) &&
+           (!horizon.has_time() || spool_.times()[row].first > horizon.time());
+  }
+
+  // Returns whether a statement says that the model has the row, or nullopt if none covers it.
+  std::optional<bool> IsStatedAsLearned(uint64_t row) const {
+    const Statements& statements = options_.statements;
+    if (statements.are_rows_new) return false;
+    if (statements.learned_row_count) return row < *statements.learned_row_count;
+    if (!statements.learned_until) return std::nullopt;
+    const EventTime time = spool_.times()[row];
+    if (time.first > *statements.learned_until) return false;
+    return time.last <= *statements.learned_until ? std::optional(true) : std::nullopt;
+  }
+
+  Status ProveRowsAreNew() {
+    if (std::ranges::find(new_rows_, true) == new_rows_.end()) return OkStatus();
+    ASSIGN_OR_RETURN(Horizon full_horizon, FetchHorizon(std::nullopt));
+    // Without ids, each file moves the horizon for the next. An empty model takes all of them.
+    const bool moves_horizon = spool_.keys().empty() && full_horizon.has_time();
+    std::vector<uint64_t> stated_rows;
+    for (size_t file_index = 0; file_index < histories_.size(); ++file_index) {
+      const SpooledFile& file = spool_.files()[file_index];
+      const auto [run, first_proven_index] = FindEarlierProof(file_index);
+      ASSIGN_OR_RETURN(const Horizon recent_horizon, run ? FetchHorizon(run) : full_horizon);
+      int64_t max_time = full_horizon.time();
+      std::vector<uint64_t> unproven_rows;
+      for (const uint64_t row : file.row_indices()) {
+        if (!new_rows_[row]) continue;
+        if (!IsAfter(row, row - file.begin < first_proven_index ? full_horizon : recent_horizon)) {
+          const std::optional<bool> is_learned = IsStatedAsLearned(row);
+          if (is_learned == false && spool_.keys().empty() &&
+              histories_[file_index].has_longer_run) {
+            return MakeShorterCopyError(file);
+          }
+          if (!is_learned) unproven_rows.push_back(row);
+          if (is_learned == true) stated_rows.push_back(row);
+          new_rows_[row] = is_learned == false;
+        }
+        if (moves_horizon && new_rows_[row])
+          max_time = std::max(max_time, spool_.times()[row].last);
+      }
+      if (!unproven_rows.empty()) {
+        const bool is_recent = unproven_rows.front() - file.begin >= first_proven_index;
+        return MakeUnprovenRowsError(spool_, unproven_rows,
+                                     is_recent ? recent_horizon : full_horizon,
+                                     histories_[file_index].similar_prefix_row_count);
+      }
+      if (moves_horizon) full_horizon.set_time(max_time);
+    }
+    has_only_new_rows_ &= stated_rows.empty();
+    AddNote("that --assume calls learned", stated_rows);
+    NoteOverriddenStatement();
+    return OkStatus();
+  }
+
+  void NoteOverriddenStatement() {
+    std::vector<uint64_t> rows;
+    for (uint64_t row = 0; row < spool_.row_count(); ++row) {
+      if (new_rows_[row] && IsStatedAsLearned(row) == true) rows.push_back(row);
+    }
+    if (rows.empty()) return;
+    plan_.notes.push_back(
+        fmt::format("Sending {} rows that --assume calls learned, because the model lacks them: {}",
+                    rows.size(), spool_.FormatLines(rows)));
+  }
+
+  void ListNewRows() {
+    std::map<uint64_t, uint64_t> next_run_indices;  // By source hash.
+    for (size_t file_index = 0; file_index < histories_.size(); ++file_index) {
+      const SourceHistory& history = histories_[file_index];
+      FilePlan& file = plan_.files[file_index];
+      file.record.has_only_new_rows = has_only_new_rows_ ? 1 : 0;
+      const std::vector<uint64_t> order = ListSendOrder(file.record);
+      for (uint64_t offset = 0; offset < order.size(); ++offset) {
+        const uint64_t row = file.first_row_index + order[offset];
+        if (!new_rows_[row]) continue;
+        file.new_rows.push_back(row);
+        file.offsets.push_back(offset);
+      }
+      uint64_t& run_index =
+          next_run_indices.try_emplace(file.source_hash, history.next_run_index).first->second;
+      file.producer_id = file.new_rows.empty() ? history.last_producer_id
+                                               : FormatProducerId(file.source_hash, run_index++);
+    }
+  }
+
+  using HorizonKey = std::pair<uint64_t, uint64_t>;
+
+  BlockingClient& client_;
+  const RowSpool& spool_;
+  const IdMatcher& ids_;
+  const PlanOptions& options_;
+  uint64_t command_ = 0;
+  std::vector<SourceHistory> histories_;  // One for each file.
+  // By index in the spool.
+  std::vector<bool> handled_rows_;
+  std::vector<bool> new_rows_;
+  bool has_only_new_rows_ = true;
+  std::map<HorizonKey, Horizon> horizons_;
+  SendPlan plan_;
+};
+
+}  // namespace
+
+StatusOr<SendPlan> MakeSendPlan(BlockingClient& client, const RowSpool& spool, const IdMatcher& ids,
+                                const PlanOptions& options) {
+  return Planner(client, spool, ids, options).MakePlan();
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,140 @@
+#include "tools/file_training/source_history.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "base/bytes.h"
+#include "base/random.h"
+#include "tools/file_training/cluster_queries.h"
+
+namespace neurocut::tools {
+namespace {
+
+using enum ProducerDescription::UndoneBatches;
+
+constexpr size_t kMaxPipelinedQueries = 256;
+
+// Returns the producers of `source_hash` up to the first unused id.
+StatusOr<std::vector<ProducerDescription>> FetchRuns(BlockingClient& client, uint64_t source_hash) {
+  std::vector<ProducerDescription> runs;
+  while (true) {
+    std::vector<std::string> ids(std::min(runs.size() + 1, kMaxPipelinedQueries));
+    for (size_t index = 0; index < ids.size(); ++index) {
+      ids[index] = FormatProducerId(source_hash, runs.size() + index);
+    }
+    ASSIGN_OR_RETURN(std::vector<ProducerDescription> producers, FetchProducers(client, ids));
+    for (ProducerDescription& producer : producers) {
+      if (producer.ranges.empty()) return runs;
+      runs.push_back(std::move(producer));
+    }
+  }
+}
+
+std::optional<RunRecord> ParseRunRecord(std::string_view bytes) {
+  const auto record = ByteReader(bytes).ReadValue<RunRecord>();
+  const bool is_valid =
+      bytes.size() == sizeof(record) && record.format == RunRecord::kFormat && record.row_count > 0;
+  return is_valid ? std::optional(record) : std::nullopt;
+}
+
+bool IsComplete(const ProducerDescription& producer, const RunRecord& record) {
+  return producer.undone_batches == kNone && producer.ranges.front().first == 0 &&
+         producer.ranges.front().last >= record.row_count - 1;
+}
+
+void FillOffsets(ProducerDescription::Range range, bool value, std::vector<bool>& offsets) {
+  for (uint64_t offset = range.first; offset <= range.last && offset < offsets.size(); ++offset) {
+    offsets[offset] = value;
+  }
+}
+
+// Marks the rows whose sequences the model has. Returns false if the cluster no longer knows them.
+StatusOr<bool> MarkHandledRows(BlockingClient& client, const std::string& producer_id,
+                               const ProducerDescription& producer, const RunRecord& record,
+                               std::vector<bool>& handled_rows) {
+  std::vector<bool> offsets(record.row_count);
+  for (const ProducerDescription::Range range : producer.ranges) FillOffsets(range, true, offsets);
+  if (producer.undone_batches == kSome) {
+    wire::LearnedRowsQuery query;
+    query.mutable_undone_sequences()->set_producer_id(producer_id);
+    query.mutable_undone_sequences()->set_after_version(record.searched_version);
+    ASSIGN_OR_RETURN(const wire::LearnedRowsReply reply, QueryLearnedRows(client, query));
+    if (reply.has_expired_undone_sequences()) return false;
+    const auto& bounds = reply.undone_sequence_bounds();
+    for (int index = 0; index + 1 < bounds.size(); index += 2) {
+      FillOffsets({bounds[index], bounds[index + 1]}, false, offsets);
+    }
+  }
+  const std::vector<uint64_t> order = ListSendOrder(record);
+  for (uint64_t offset = 0; offset < order.size(); ++offset) {
+    if (offsets[offset]) handled_rows[order[offset]] = true;
+  }
+  return true;
+}
+
+}  // namespace
+
+uint64_t ComputeSourceHash(const RowSpool& spool, const SpooledFile& file) {
+  return spool.GetPrefixHash(file, /*row_count=*/1) | 1;
+}
+
+std::string FormatProducerId(uint64_t source_hash, uint64_t run_index) {
+  return fmt::format("file-{:016x}-{}", source_hash, run_index);
+}
+
+bool StartsWithRows(const RowSpool& spool, const SpooledFile& file, const RunRecord& record) {
+  return record.row_count <= file.row_count() &&
+         spool.GetPrefixHash(file, record.row_count) == record.prefix_hash;
+}
+
+StatusOr<SourceHistory> FetchSourceHistory(BlockingClient& client, const RowSpool& spool,
+                                           const SpooledFile& file, uint64_t name_hash) {
+  const uint64_t source_hash = ComputeSourceHash(spool, file);
+  ASSIGN_OR_RETURN(const std::vector<ProducerDescription> runs, FetchRuns(client, source_hash));
+  SourceHistory history{.handled_rows = std::vector<bool>(file.row_count()),
+                        .next_run_index = runs.size()};
+  std::set<uint64_t> name_hashes = {name_hash};  // A copy takes over the history of its original.
+  for (size_t index = runs.size(); index-- > 0;) {
+    const ProducerDescription& producer = runs[index];
+    const std::optional<RunRecord> record = ParseRunRecord(producer.metadata);
+    history.has_longer_run |= record && record->name_hash == name_hash &&
+                              record->row_count > file.row_count() &&
+                              producer.undone_batches != kAll;
+    if (!record || !StartsWithRows(spool, file, *record)) continue;
+    // Different events can have equal rows, so a short file may start an unrelated one.
+    if (record->row_count < file.row_count() && !name_hashes.contains(record->name_hash)) {
+      if (IsComplete(producer, *record)) {
+        history.similar_prefix_row_count =
+            std::max(history.similar_prefix_row_count, record->row_count);
+      }
+      continue;
+    }
+    name_hashes.insert(record->name_hash);
+    if (producer.undone_batches == kAll) continue;
+    const std::string producer_id = FormatProducerId(source_hash, index);
+    if (!history.last_run) {
+      history.last_run = record;
+      history.last_producer_id = producer_id;
+    }
+    ASSIGN_OR_RETURN(const bool are_rows_known,
+                     MarkHandledRows(client, producer_id, producer, *record, history.handled_rows));
+    history.has_unknown_rows |= !are_rows_known;
+    // A run skips what earlier runs have handled, so its sequences include those rows.
+    if (IsComplete(producer, *record)) break;
+  }
+  if (history.has_unknown_rows) history.last_run.reset();
+  return history;
+}
+
+std::vector<uint64_t> ListSendOrder(const RunRecord& record) {
+  std::vector<uint64_t> indices(record.row_count);
+  Random random(1);
+  for (uint64_t index = 0; index < record.row_count; ++index) {
+    indices[index] = index;
+    if (record.is_shuffled != 0) std::swap(indices[index], indices[random.DrawBelow(index + 1)]);
+  }
+  return indices;
+}
+
+}  // namespace neurocut::tools

@@ -1,0 +1,1 @@
+neurocut_add_test(file_training neurocut_file_training neurocut_api neurocut_replication)
