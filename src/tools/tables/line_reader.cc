@@ -6,10 +6,16 @@
 
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "base/text_lines.h"
 
 namespace neurocut::tools {
+namespace {
+
+constexpr size_t kBufferBytes = 64 << 10;
+
+}  // namespace
 
 StatusOr<LineReader> LineReader::Open(const std::string& path,
                                       std::function<Status()> on_slow_input) {
@@ -42,8 +48,7 @@ Status LineReader::WaitForInput() {
   return OkStatus();
 }
 
-Status LineReader::FillBuffer() {
-  constexpr size_t kBufferBytes = 64 << 10;
+Status LineReader::ReadInput() {
   std::array<char, kBufferBytes> bytes;
   ssize_t size = 0;
   do {
@@ -54,9 +59,39 @@ Status LineReader::FillBuffer() {
     return MakeError(StatusCode::kInvalidArgument, "cannot read {}: {}", name_,
                      std::strerror(errno));
   }
-  buffer_.assign(bytes.data(), size);
+  input_.append(bytes.data(), size);
+  has_read_all_input_ = size == 0;
+  return OkStatus();
+}
+
+Status LineReader::DecompressInput() {
+  std::string_view input = std::string_view(input_).substr(input_offset_);
+  buffer_.resize(kBufferBytes);
+  ASSIGN_OR_RETURN(const size_t size, decompressor_->Decompress(input, buffer_));
+  buffer_.resize(size);
+  input_offset_ = input_.size() - input.size();
+  if (size != 0 || !input.empty()) return OkStatus();
+  input_.clear();
+  input_offset_ = 0;
+  if (!has_read_all_input_) return ReadInput();
+  is_at_end_ = true;
+  return decompressor_->IsComplete() ? OkStatus()
+                                     : absl::InvalidArgumentError("the compressed data is truncated");
+}
+
+Status LineReader::FillBuffer() {
   buffer_offset_ = 0;
-  is_at_end_ = size == 0;
+  if (!std::exchange(is_format_known_, true)) {
+    while (!has_read_all_input_ && Decompressor::IsIncompleteMagicNumber(input_)) {
+      RETURN_IF_ERROR(ReadInput());
+    }
+    decompressor_ = Decompressor::Create(input_);
+  }
+  if (decompressor_) return AddContext(DecompressInput(), name_);
+  if (input_.empty() && !has_read_all_input_) RETURN_IF_ERROR(ReadInput());
+  buffer_.swap(input_);
+  input_.clear();
+  is_at_end_ = buffer_.empty();
   return OkStatus();
 }
 
@@ -77,7 +112,7 @@ StatusOr<bool> LineReader::ReadLine() {
   if (line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
   if (!simdjson::validate_utf8(line_) || line_.contains('\0')) {
     return AddLocation(MakeError(StatusCode::kInvalidArgument,
-                                 "the line is not UTF-8 text; save the file as uncompressed UTF-8"),
+                                 "the line is not UTF-8 text; save the file as UTF-8, uncompressed or with gzip or zstd"),
                        line_number_);
   }
   return true;

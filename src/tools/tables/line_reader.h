@@ -8,10 +8,12 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "tools/tables/decompressor.h"
 
 namespace neurocut::tools {
 
-// Reads the lines of a UTF-8 file or of standard input. Not thread-safe.
+// Reads the lines of a UTF-8 file or of standard input, which may be compressed with gzip or zstd.
+// Not thread-safe.
 class LineReader {
  public:
   // `path` "-" is standard input, from its present offset on. See TableOptions::on_slow_input.
@@ -37,8 +39,11 @@ class LineReader {
 
  private:
   LineReader() = default;
-  // Replaces buffer_ with the next bytes, or sets is_at_end_.
+  // Replaces buffer_ with the next bytes of text, if any, and sets is_at_end_ after the last.
   Status FillBuffer();
+  Status DecompressInput();
+  // Appends to input_, or sets has_read_all_input_.
+  Status ReadInput();
   Status WaitForInput();
 
   std::string name_;
@@ -46,6 +51,11 @@ class LineReader {
   std::function<Status()> on_slow_input_;
   Duration waited_time_{};  // Since the last call of on_slow_input_.
   // The buffer of file_ is not used, because poll cannot see it.
+  std::string input_;
+  size_t input_offset_ = 0;
+  bool has_read_all_input_ = false;
+  bool is_format_known_ = false;
+  std::unique_ptr<Decompressor> decompressor_;  // Null for uncompressed input.
   std::string buffer_;
   size_t buffer_offset_ = 0;
   bool is_at_end_ = false;
