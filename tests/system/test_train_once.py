@@ -3,6 +3,7 @@
 A refusal applies nothing. tests/tools/file_training has the finer cases, without a cluster.
 """
 
+import gzip
 import random
 import re
 import signal
@@ -98,6 +99,8 @@ def test_overlaps_without_ids_are_refused_until_a_statement_covers_them(trainer,
     trainer.train_rows(ROWS[:1000], **columns)
     for rows in ROWS[995:], ROWS[:1000:97], ROWS[::-1], invert_labels(ROWS, {500}):
         assert "cannot be proven new" in trainer.get_refusal_of_rows(rows, producer_id="other")
+    copy = write_table(trainer.path.with_suffix(".jsonl"), ROWS[:1000])
+    assert "cannot be proven new" in trainer.get_refusal(copy)
     statement = f"learned-until={ROWS[999]['time']}" if columns else "learned-rows=5"
     trainer.train_rows(ROWS[995:1200], assume=statement)
     trainer.train_rows(ROWS[1200:], assume=None if columns else "new")
@@ -125,6 +128,16 @@ def test_several_files_are_trained_in_order(trainer, tmp_path):
     paths = [write_table(tmp_path / f"{i}.csv", ROWS[500 * i :][:500]) for i in range(3)]
     for summary in "Applied 1500 rows", "Skipped 1500 rows":
         assert summary in trainer.cluster.run_client("train", *paths, label="fraud").stdout
+
+
+def test_a_compressed_file_is_the_same_source_and_a_truncated_one_is_refused(trainer, tmp_path):
+    compressed = gzip.compress(write_table(trainer.path, ROWS).read_bytes())
+    path = tmp_path / "rows.csv.gz"
+    path.write_bytes(compressed[:-100])
+    assert "the compressed data is truncated" in trainer.get_refusal(path)
+    path.write_bytes(compressed)
+    assert "Applied 1500 rows" in trainer.train_file(path).stdout
+    assert "Skipped 1500 rows" in trainer.train_file(trainer.path).stdout
 
 
 def test_a_file_beside_a_stream_needs_a_statement(trainer):

@@ -75,8 +75,9 @@ Status LineReader::DecompressInput() {
   input_offset_ = 0;
   if (!has_read_all_input_) return ReadInput();
   is_at_end_ = true;
-  return decompressor_->IsComplete() ? OkStatus()
-                                     : absl::InvalidArgumentError("the compressed data is truncated");
+  return decompressor_->IsComplete()
+             ? OkStatus()
+             : absl::InvalidArgumentError("the compressed data is truncated");
 }
 
 Status LineReader::FillBuffer() {
@@ -112,7 +113,8 @@ StatusOr<bool> LineReader::ReadLine() {
   if (line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
   if (!simdjson::validate_utf8(line_) || line_.contains('\0')) {
     return AddLocation(MakeError(StatusCode::kInvalidArgument,
-                                 "the line is not UTF-8 text; save the file as UTF-8, uncompressed or with gzip or zstd"),
+                                 "the line is not UTF-8 text; save the file as UTF-8, uncompressed "
+                                 "or with gzip or zstd"),
                        line_number_);
   }
   return true;

@@ -94,7 +94,8 @@ INSTANTIATE_TEST_SUITE_P(Formats, CompressedInputTest,
                          testing::Values(CompressWithGzip, CompressWithZstd));
 
 TEST(LineReaderTest, TextMayStartLikeAMagicNumber) {
-  for (const char* text : {"(", "(a)\n", "P*M", "P*M,1\n"}) EXPECT_EQ(ReadBytes(text).value(), text);
+  for (const char* text : {"(", "(a)\n", "P*M", "P*M,1\n"})
+    EXPECT_EQ(ReadBytes(text).value(), text);
 }
 
 }  // namespace
