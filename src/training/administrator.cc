@@ -6,6 +6,7 @@
 #include "runtime/record_parameters.h"
 #include "runtime/training_rates.h"
 #include "training/admin_state.h"
+#include "training/rollback_pins.h"
 
 namespace neurocut::training {
 namespace {
@@ -41,7 +42,6 @@ bool Administrator::LoadState(const wire::Record& head) {
   const replication::AppliedBatchTable& table = parts_.log.applied_batch_table();
   if (!state_ && table.version() == Version(head.version())) {
     state_ = table.admin_state();
-    was_snapshot_due_at_takeover_ = IsAutomaticSnapshotDue(head);
     UpdatePauses();
     UpdateRunLimits(head);
   }
@@ -150,20 +150,6 @@ bool Administrator::IsAutomaticSnapshotDue(const wire::Record& head) const {
          FindCheckpointRecord(head) != nullptr;
 }
 
-bool Administrator::MayDisplaceRollbackTarget(const wire::Record& head) const {
-  const runtime::Environment& environment = parts_.environment;
-  if (!was_snapshot_due_at_takeover_ ||
-      environment.GetTime() >= start_time_ + 2 * environment.tuning().request_timeout) {
-    return false;
-  }
-  wire::Snapshot snapshot;
-  snapshot.set_is_automatic(true);
-  *snapshot.mutable_record() = MakeSnapshotRecord(*FindCheckpointRecord(head));
-  wire::AdminState state = *state_;
-  return snapshots_.AddSnapshot(std::move(snapshot), state).ok() &&
-         state.snapshots_size() <= state_->snapshots_size();
-}
-
 StatusOr<wire::Record> Administrator::FindRollbackSnapshot(uint64_t version) const {
   const StatusOr<int> index = FindSnapshot(*state_, version);
   if (index.ok()) return state_->snapshots(*index).record();
@@ -206,10 +192,14 @@ const wire::AdminAction* Administrator::FindCommittedAction(const std::string& r
                                         request_id);
 }
 
+bool Administrator::IsPendingRollback(const Request& request) const {
+  return request.kind() == Request::ROLLBACK &&
+         FindCommittedAction(request.request_id()) == nullptr;
+}
+
 bool Administrator::HasPendingRollback() {
   return rollback_ || std::ranges::any_of(requests_.entries(), [this](const auto& entry) {
-           return entry.request.kind() == Request::ROLLBACK &&
-                  FindCommittedAction(entry.request.request_id()) == nullptr;
+           return IsPendingRollback(entry.request);
          });
 }
 
@@ -224,8 +214,7 @@ std::optional<Request> Administrator::ChooseRequest(
       return entry.request;
     }
   }
-  if (HasPendingRollback() || !HaveServersReported() || !IsAutomaticSnapshotDue(head) ||
-      MayDisplaceRollbackTarget(head)) {
+  if (HasPendingRollback() || !HaveServersReported() || !IsAutomaticSnapshotDue(head)) {
     return std::nullopt;
   }
   Request request;
@@ -307,7 +296,7 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
       snapshot.set_unix_time_ms(action.unix_time_ms());
       snapshot.set_is_automatic(request.request_id().empty());
       if (snapshot.is_automatic()) state.set_automatic_snapshot_elapsed_ms(head.elapsed_ms());
-      RETURN_IF_ERROR(snapshots_.AddSnapshot(std::move(snapshot), state));
+      RETURN_IF_ERROR(snapshots_.AddSnapshot(std::move(snapshot), head, state));
       action.set_snapshot_version(state.snapshots().rbegin()->record().version());
       return OkStatus();
     }
@@ -379,6 +368,17 @@ Status Administrator::FillRollbackRecord(model::Digest partition_digest_sum,
   action.set_snapshot_version(snapshot.version());
   AppendAction(std::move(action), state);
   return OkStatus();
+}
+
+void Administrator::FillRollbackPins(wire::Record& record) {
+  std::vector<uint64_t> waiting_versions;
+  for (const AdminQueue::Entry& entry : requests_.entries()) {
+    if (!state_ || !IsPendingRollback(entry.request) || requests_.IsAbandoned(entry)) continue;
+    if (const StatusOr<int> index = FindSnapshot(*state_, entry.request.version()); index.ok()) {
+      waiting_versions.push_back(state_->snapshots(*index).record().version());
+    }
+  }
+  UpdateRollbackPins(waiting_versions, record);
 }
 
 void Administrator::ObserveCommitEnd(const wire::Record& head) {

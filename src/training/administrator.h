@@ -55,6 +55,8 @@ class Administrator {
                   wire::Record& record) const;
   // The same for the ready rollback. Fails if the servers' digests differ from the snapshot's.
   Status FillRollbackRecord(model::Digest partition_digest_sum, wire::Record& record) const;
+  // Call it for every record, once that has its elapsed_ms.
+  void FillRollbackPins(wire::Record& record);
   void ObserveCommitEnd(const wire::Record& head);
 
  private:
@@ -63,14 +65,13 @@ class Administrator {
   // Returns whether the request can be committed now, and otherwise starts what it waits for.
   bool AdvanceRequest(AdminQueue::Entry& entry, const wire::Record& head,
                       absl::FunctionRef<wire::AttemptId()> allocate_attempt_id);
-  // Includes a rollback that waits to start, whose target a new snapshot could displace.
+  bool IsPendingRollback(const wire::AdminRequest& request) const;
+  // Includes a rollback that waits to start, whose wait for a scrub each new snapshot would
+  // restart.
   bool HasPendingRollback();
   // Until then, the copies and the sizes of the snapshots are only partly known.
   bool HaveServersReported() const;
   bool IsAutomaticSnapshotDue(const wire::Record& head) const;
-  // Requires a due snapshot. The previous coordinator may have deferred it for a rollback whose
-  // request has yet to reach this one.
-  bool MayDisplaceRollbackTarget(const wire::Record& head) const;
   // The record of the newest complete checkpoint, or nullptr if that cannot become a snapshot.
   const wire::Record* FindCheckpointRecord(const wire::Record& head) const;
   // Among the listed and the expired ones.
@@ -99,7 +100,6 @@ class Administrator {
   CopyPlanner copies_;
   std::optional<wire::AdminState> state_;  // At the coordinator's head.
   std::optional<RollbackDriver> rollback_;
-  bool was_snapshot_due_at_takeover_ = false;
 };
 
 }  // namespace neurocut::training

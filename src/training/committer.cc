@@ -80,6 +80,7 @@ void Committer::Commit(wire::Record record, const AttemptDriver* attempt) {
   record.set_step_row_limit(parts_.sizer.capacity());
   record.set_is_log_full(parts_.peers.GetMajorityLogSpace() != wire::Heartbeat::SUFFICIENT);
   record.set_elapsed_ms(initial_elapsed_ms_ + (parts_.environment.GetTime() - start_time_) / 1ms);
+  parts_.admin.FillRollbackPins(record);
   parts_.peers.CopyTimestamps(record);
   parts_.batches.AssignAnswers(Version(record.version()));
   parts_.admin.requests().ObserveCommitStart();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "training/admin_state.h"
+#include "training/rollback_pins.h"
 
 namespace neurocut::training {
 namespace {
@@ -69,7 +70,8 @@ wire::SnapshotReport SnapshotPlanner::MakeReport(const wire::StateId& snapshot) 
   return report;
 }
 
-Status SnapshotPlanner::AddSnapshot(wire::Snapshot snapshot, wire::AdminState& state) const {
+Status SnapshotPlanner::AddSnapshot(wire::Snapshot snapshot, const wire::Record& head,
+                                    wire::AdminState& state) const {
   std::vector<wire::Snapshot> snapshots(state.snapshots().begin(), state.snapshots().end());
   // Snapshots of one state share their files, but each version is kept until it is deleted itself.
   if (!snapshots.empty() && snapshots.back().record().state() == snapshot.record().state() &&
@@ -93,12 +95,16 @@ Status SnapshotPlanner::AddSnapshot(wire::Snapshot snapshot, wire::AdminState& s
       state.mutable_snapshots()->Assign(snapshots.begin(), snapshots.end());
       return OkStatus();
     }
-    const auto oldest = std::ranges::find(snapshots, true, &wire::Snapshot::is_automatic);
+    const auto oldest = std::ranges::find_if(snapshots, [&](const wire::Snapshot& candidate) {
+      return candidate.is_automatic() && !IsPinned(candidate, head);
+    });
     if (oldest >= snapshots.end() - 1) {
-      return MakeError(StatusCode::kOutOfRange,
-                       "this snapshot and the manual ones need {:.1f} MB on one server, but the "
-                       "budget is {:.1f} MB; delete a snapshot, or raise snapshot_budget_mb",
-                       byte_count / 1e6, GetBudgetBytes() / 1e6);
+      return MakeError(
+          StatusCode::kOutOfRange,
+          "this snapshot and the manual ones{} need {:.1f} MB on one server, but the "
+          "budget is {:.1f} MB; delete a snapshot, or raise snapshot_budget_mb",
+          head.rollback_pins().empty() ? "" : ", with the targets of recent rollback requests,",
+          byte_count / 1e6, GetBudgetBytes() / 1e6);
     }
     snapshots.erase(oldest);
   }

@@ -28,9 +28,10 @@ class SnapshotPlanner {
   wire::SnapshotReport MakeReport(const wire::StateId& snapshot) const;
 
   // Appends `snapshot`, unless one of its state and version exists. Deletes the oldest automatic
-  // snapshots to stay within the limits. Fails with kOutOfRange, changing nothing, if that is not
-  // enough.
-  Status AddSnapshot(wire::Snapshot snapshot, wire::AdminState& state) const;
+  // snapshots that `head` does not pin, to stay within the limits. Fails with kOutOfRange, changing
+  // nothing, if that is not enough.
+  Status AddSnapshot(wire::Snapshot snapshot, const wire::Record& head,
+                     wire::AdminState& state) const;
 
  private:
   // On the server that holds the most of them. A file in several chains counts for each.

@@ -230,12 +230,12 @@ std::optional<Status> RunRollbackWithLateResend(Duration wait_duration) {
   });
 }
 
-TEST(RestorePointTest, DeferredSnapshotWaitsForTheResendOfARollback) {
+TEST(RestorePointTest, DeferredSnapshotKeepsTheTargetUntilTheResendOfARollback) {
   EXPECT_EQ(RunRollbackWithLateResend(3s), OkStatus());
 }
 
-TEST(RestorePointTest, KnownIssueSnapshotThatBecomesDueBeforeAResendDisplacesTheTarget) {
-  EXPECT_EQ(RunRollbackWithLateResend(100ms).value_or(OkStatus()).code(), StatusCode::kNotFound);
+TEST(RestorePointTest, SnapshotThatBecomesDueBeforeAResendKeepsTheTarget) {
+  EXPECT_EQ(RunRollbackWithLateResend(100ms), OkStatus());
 }
 
 }  // namespace
