@@ -384,10 +384,10 @@ void HttpSession::UpdateFlowControl() {
 }
 
 // Every response starts with these bytes. A client that has closed answers them with a reset.
-void HttpSession::SendResponsePrefix(size_t size, TimePoint now) {
-  stream_.Append(kResponsePrefix.substr(sent_prefix_size_, size - sent_prefix_size_));
+void HttpSession::SendResponsePrefix(TimePoint now) {
+  stream_.Append(kResponsePrefix);
   stream_.Flush();
-  sent_prefix_size_ = size;
+  sent_prefix_size_ = kResponsePrefix.size();
   written_at_ = now;
   output_stale_at_ = kDistantFuture;
 }
@@ -395,20 +395,10 @@ void HttpSession::SendResponsePrefix(size_t size, TimePoint now) {
 // A client that has only shut down its sending side must get its responses.
 bool HttpSession::DetectDisconnect(TimePoint now) {
   const transport::PeerState state = stream_.GetPeerState();
-  if (state == transport::PeerState::kHalfClosed && sent_prefix_size_ < kResponsePrefix.size()) {
-    SendResponsePrefix(kResponsePrefix.size(), now);
+  if (state == transport::PeerState::kHalfClosed && sent_prefix_size_ == 0) {
+    SendResponsePrefix(now);
   }
   return state == transport::PeerState::kClosed;
-}
-
-// Only a socket that is still open acknowledges a byte. The absence of a reset would prove nothing,
-// because that may be lost.
-void HttpSession::ConfirmClient(TimePoint now) {
-  if (sent_prefix_size_ == 0) return SendResponsePrefix(1, now);
-  if (!stream_.GetTransmitState().has_pending_bytes &&
-      stream_.GetPeerState() != transport::PeerState::kClosed) {
-    pipeline_.ConfirmClient();
-  }
 }
 
 bool HttpSession::HasExpired(TimePoint now) {
@@ -417,7 +407,6 @@ bool HttpSession::HasExpired(TimePoint now) {
     return now + kExpiryInterval >= output_stale_at_ || now >= written_at_ + limits_.send_timeout;
   }
   if (is_closing_) return now >= written_at_ + kLingerTimeout;
-  if (pipeline_.needs_client_confirmation()) ConfirmClient(now);
   if (pipeline_.ExpireTokenCheck(now)) WriteResponses();
   if (is_paused_ && !pipeline_.empty() && stream_.GetQueuedByteCount() == 0 &&
       DetectDisconnect(now)) {

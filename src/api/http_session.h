@@ -41,9 +41,8 @@ class HttpSession final : public Session {
   const std::string& GetStatusBody(SharedStatus& status, Operation operation, TimePoint now) const;
   void UpdateFlowControl();
   // Call these only while a response is due and no output is queued.
-  void SendResponsePrefix(size_t size, TimePoint now);
+  void SendResponsePrefix(TimePoint now);
   bool DetectDisconnect(TimePoint now);
-  void ConfirmClient(TimePoint now);
 
   ThreadContext& thread_;
   ServerContext& server_;

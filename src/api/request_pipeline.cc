@@ -162,17 +162,7 @@ void RequestPipeline::StartExport(wire::ExportRequest request) {
 
 void RequestPipeline::StartAdminRequest(runtime::AdminCall call) {
   call.cancellation = cancellation_.get_token();
-  if (!call.seen_version && call.request.kind() != wire::AdminRequest::READ_STATE) {
-    IssueTicket(requests_.size() - 1);
-    requests_.back().unconfirmed_call = std::make_unique<runtime::AdminCall>(std::move(call));
-    return;
-  }
   server_.service.Administer(std::move(call), MakeHandler<wire::AdminReply>(requests_.size() - 1));
-}
-
-void RequestPipeline::ConfirmClient() {
-  const std::unique_ptr<runtime::AdminCall> call = std::move(requests_.front().unconfirmed_call);
-  server_.service.Administer(std::move(*call), MakeHandler<wire::AdminReply>(0));
 }
 
 Status RequestPipeline::StartAfterTokenCheck(std::string token,

@@ -35,9 +35,8 @@ struct PendingRequest {
   ServiceReply reply;
   runtime::ScoreRequest score;  // Kept for scoring again. Its timeout counts from `received_at`.
   InferenceFormat format;
-  std::string body;                                      // Only after KeepBody.
-  std::unique_ptr<runtime::AdminCall> unconfirmed_call;  // Until ConfirmClient.
-  std::string commit_token;                              // Of a score, until its body is parsed.
+  std::string body;          // Only after KeepBody.
+  std::string commit_token;  // Of a score, until its body is parsed.
   // The reply of a batch, while the admin state is read to find the last rollback.
   std::optional<runtime::TrainReply> held_acknowledgement;
 };
@@ -72,20 +71,12 @@ class RequestPipeline {
   void StartProducerQuery(std::string producer_id);
   void StartLearnedRowsQuery(wire::LearnedRowsQuery query);
   void StartExport(wire::ExportRequest request);
-  // An action without a seen_version may be of any age, so it waits for ConfirmClient.
   void StartAdminRequest(runtime::AdminCall call);
   // Calls `start`, which starts the request, once `token` has passed CommitTokens::AwaitCheck.
   // Returns the request's error if that is known at once.
   Status StartAfterTokenCheck(std::string token, std::move_only_function<Status()> start);
   // For a newest request that is answered from its body when its response is written.
   void KeepBody(std::string body);
-
-  // Whether the oldest request waits for ConfirmClient.
-  bool needs_client_confirmation() const {
-    return !requests_.empty() && requests_.front().unconfirmed_call != nullptr;
-  }
-  // Starts that request. Call it once the client has shown that it still waits for the response.
-  void ConfirmClient();
 
   // Refuses a score whose timeout has passed during its token check. Returns true if it did, and
   // the caller must then call Session::WriteResponses.

@@ -132,7 +132,7 @@ struct ScoreCall {
 struct AdminCall {
   wire::AdminRequest request;
   // The newest version that the sender has seen. The action starts only while that is recent.
-  // Without it, the service attests with its own versions that the sender waits.
+  // Absent only for READ_STATE.
   std::optional<Version> seen_version;
   std::stop_token cancellation;  // As in ScoreRequest.
 };
