@@ -64,7 +64,10 @@ def test_scores_are_printed_while_a_pipe_stays_open(start_cluster, header, line,
 def test_an_id_with_a_decimal_comma_is_the_same_category(start_cluster, tmp_path):
     cluster = start_cluster(servers=1)
     path = tmp_path / "rows.csv"
-    path.write_text("customer;amount\n1007,0;1,5\n1007;1,5\n12,50;2\n12.5;2\na,b;2\na.b;2\n")
+    path.write_text("customer;amount\n12,50;2\n")
+    result = cluster.run_client("score", path, decimal_comma=True, check=False)
+    assert (result.returncode, "features.decimal" in result.stderr) == (1, True)
+    path.write_text("customer;amount\n1007,0;1,5\n1007;1,5\n12,5;2\n12.5;2\na,b;2\na.b;2\n")
     scores = list_scores(cluster.run_client("score", path, decimal_comma=True).stdout)
     assert (scores[0], scores[2]) == (scores[1], scores[3])
     assert scores[4] != scores[5]
