@@ -59,7 +59,8 @@ TEST_P(CompressedInputTest, ConcatenatedPartsOfAnySizeGiveTheText) {
       const std::string text = MakeText(random, size, value_count);
       const std::string bytes = GetParam()(text);
       EXPECT_TRUE(ReadBytes(bytes).value() == text) << size;
-      EXPECT_TRUE(ReadBytes(bytes + GetParam()("") + bytes).value() == text + text) << size;
+      const std::string parts = fmt::format("{0}{1}{0}", bytes, GetParam()(""));
+      EXPECT_TRUE(ReadBytes(parts).value() == text + text) << size;
     }
   }
 }
