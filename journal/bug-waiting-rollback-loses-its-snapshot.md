@@ -19,3 +19,19 @@ Found by a model testing the fix.
 - **Cost.** With a full budget, no automatic snapshot is taken while takeovers are under 20 s apart.
 - **Still open.** A snapshot that becomes due, or is requested, between the takeover and the resend: `KnownIssueSnapshotThatBecomesDueBeforeAResendDisplacesTheTarget`.
   A complete fix needs the waiting request in the log, which was not tried.
+
+## A pin replaces the timer
+
+Every record carries the pinned snapshot versions, each with an expiry in the cluster's running time. A coordinator renews a pin in every record while the
+request waits, and the rollback's own record drops it. A new snapshot displaces the oldest automatic one without a pin. The 20 s timer is deleted.
+
+| Option | Why not |
+|---|---|
+| An admin action that pins, and one that unpins | Two more commits and list entries for each rollback, and the unpin still needs a timeout |
+| Block all snapshots while a pin exists | An abandoned request would block them, so the expiry would have to be short, and a slow resend would lose the target again |
+| Drop the pin when the coordinator abandons the request | That happens after 10 s, which one dead gateway costs a command |
+
+The expiry is 15 minutes, the commands' default for resending. Running time does not pass while the cluster is down.
+
+- **Tests.** `SnapshotThatBecomesDueBeforeAResendKeepsTheTarget` was the expected failure, and `DeferredSnapshotKeepsTheTargetUntilTheResendOfARollback` tested the timer. `RollbackPinsTest` covers the expiry.
+- **Cost.** If the budget holds only the pinned and the manual snapshots, a new one is refused until the pin ends. A request that no record has followed has no pin, like one that has not arrived.
