@@ -35,6 +35,21 @@ Files in their own order have longer runs than chance gives: the handbook's long
 A limit is therefore at least four times the file's longest run. That must not apply to a grouped file, or its limits would admit its own order. Testing only the longest
 run misses a file of ten grouped weeks, so the test is the share of a label's rows in runs beyond the limit.
 
+With these limits, each accuracy table except the largest generated one passes in its own order, also when it is drafted from its first half. The closest is MovieLens, with a run of 215 and a limit of 416.
+All 1.75 million handbook rows were trained on a model drafted from the first 100,000.
+
+After 400,000 handbook rows, the next week was sent in several ways, and the following 30,000 rows were scored. Each is one run.
+
+| The week | Refused | Mean score | Good rows over 0.5 | Frauds over 0.5 |
+|---|---|---|---|---|
+| Not sent | | 0.0085 | 72 | 149 |
+| Concurrent feeds, chargebacks in batches of 10 | Nothing | 0.0087 | 36 | 197 |
+| The same, in batches of 100 | Nothing | 0.0123 | 56 | 192 |
+| Good rows until the cluster refuses one batch | After 21,500 | 0.0049 | 42 | 108 |
+| Then chargebacks likewise | After 100 | 0.0283 | 455 | 159 |
+
+The last two rows are what the limits still let through, from a producer that is not `train`. `train` sends no row of either file.
+
 ## Where the run is kept
 
 | Option | Result |
@@ -63,7 +78,18 @@ The earlier attempt was dropped because it gave no way out of an outage, and bro
 
 The parser runs on HTTP threads, which do not know the cluster's version. It only lists the absent required fields. The gateway scores such a request, and then compares the list with the record that the
 score's version read returned. So a suspension or its end applies to every request that follows the acknowledgement, on every gateway, with no queue or timeout of its own.
-A refused request costs as much as a valid one, and is never forwarded to another gateway. A complete row pays one addition for each field.
+A refused request costs as much as a valid one, and is never forwarded to another gateway.
+
+Parsing a request with one row of 48 fields, best of 12 alternating runs on a busy machine (worst in parentheses):
+
+| Variant | ns |
+|---|---|
+| Release e6a0ecc | 1,320 (1,550) |
+| Count required fields while parsing them | 1,457 (1,689) |
+| Compare the existing presence counts after each row, with vector instructions (chosen) | 1,411 (1,636) |
+| The same build, with no required field | 1,396 (1,646) |
+
+The first variant cost models without required fields as much. The chosen check is 1% of the parser's profile. The rest of the difference from the release lies in other functions.
 
 **Training accepts such rows.** The transactions that were scored during an outage get their labels later, when the requirement is back. Refusing them would lose labels that cannot be replaced,
 and stop a feed that cannot skip a batch. They are also the only thing that teaches the model what an absence means. A feed that drops a field by mistake raises the alert `FieldMissing`.

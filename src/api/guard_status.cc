@@ -20,6 +20,27 @@ nlohmann::ordered_json DescribeGuards(const wire::GuardReport& report) {
           {"suspended_fields", list_names(report.suspended_fields())}};
 }
 
+std::vector<std::string> ListGuardWarnings(const wire::GuardReport& report) {
+  const model::LabelRunLimits limits = {report.max_negative_run(), report.max_positive_run()};
+  const model::LabelRunLimits model_limits = {report.model_max_negative_run(),
+                                              report.model_max_positive_run()};
+  std::vector<std::string> warnings;
+  if (const wire::LabelRun& run = report.label_run();
+      limits[run.label()] != 0 && run.row_count() > limits[run.label()] / 2) {
+    warnings.push_back(fmt::format("the last {} rows were {}; the limit is {}", run.row_count(),
+                                   model::kLabelNames[run.label()], limits[run.label()]));
+  }
+  for (const bool label : {false, true}) {
+    if (limits[label] != 0 || model_limits[label] == 0) continue;
+    warnings.push_back(
+        fmt::format("the limit on consecutive {} rows is lifted", model::kLabelNames[label]));
+  }
+  for (const std::string& name : report.suspended_fields()) {
+    warnings.push_back(fmt::format("the requirement of field {:?} is suspended", name));
+  }
+  return warnings;
+}
+
 void AppendGuardMetrics(const wire::GuardReport& report, Families& families) {
   const auto make_labels = [](bool label) {
     return Labels{{"label", std::string(model::kLabelNames[label])}};

@@ -104,6 +104,9 @@ void AppendStatusReply(const runtime::StatusReply& reply, const HttpServerOption
   if (reply.report) {
     AddClusterReport(*reply.report, topology, json);
     AddDataStatus(*reply.report, options.settings, topology, json);
+    for (std::string& warning : ListGuardWarnings(reply.guards.value_or(wire::GuardReport()))) {
+      json["data_warnings"].push_back(std::move(warning));
+    }
   } else {
     json["phase"] = "unknown";
     json["detail"] = "no coordinator answers";

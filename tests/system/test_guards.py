@@ -1,14 +1,15 @@
 """The limits on runs of one label, and required fields, on real clusters."""
 
 import json
+import random
 import re
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.grpc_call import call_grpc_method
-from harness.processes import wait_until
-from harness.workload import PAYMENT_MODEL, make_batch
+from harness.processes import run_neurocut, wait_until
+from harness.workload import PAYMENT_MODEL, make_batch, make_transactions
 from neurocut import Client, NeurocutError, Producer
 
 GUARDS = """
@@ -107,6 +108,33 @@ def test_concurrent_feeds_of_one_label_each_pass(start_cluster, guarded_model):
     with ThreadPoolExecutor() as executor:
         list(executor.map(send_feed, (0, 1), (400, 100)))
     assert gateway.get_model_state()[1] == 20 * 500
+
+
+def test_train_applies_no_row_of_a_period_that_is_split_by_label(start_cluster, tmp_path):
+    generator = random.Random(1)
+    rows = [
+        row | {"id": index, "fraud": int(generator.random() < 0.1)}
+        for index, row in enumerate(make_transactions(1, 6000))
+    ]
+
+    def write_rows(name, file_rows):
+        path = tmp_path / f"{name}.jsonl"
+        path.write_text("".join(f"{json.dumps(row)}\n" for row in file_rows))
+        return path
+
+    history_path, period_rows = write_rows("history", rows[:3000]), rows[3000:]
+    (tmp_path / "model.toml").write_text(run_neurocut("draft", history_path, label="fraud").stdout)
+    cluster = start_cluster(model=tmp_path / "model.toml", servers=1, secure=True)
+    options = {"right": "train", "label": "fraud", "id_column": "id"}
+    cluster.run_client("train", history_path, **options)
+    for label, name in enumerate(["negative", "positive"]):
+        path = write_rows(name, [row for row in period_rows if row["fraud"] == label])
+        result = cluster.run_client("train", path, keep_order=True, check=False, **options)
+        assert result.returncode == 1
+        assert f"neurocut guards set --max-{name}-run 0" in result.stderr
+        assert cluster.get_gateway().get_model_state()[1] == 3000
+    cluster.run_client("train", write_rows("period", period_rows), **options)
+    assert cluster.get_gateway().get_model_state()[1] == 6000
 
 
 def encode_field(number, payload):

@@ -24,11 +24,6 @@ std::string FormatNames(const Json& names) {
   return text.empty() ? "none" : text;
 }
 
-std::string FormatRun(const Json& guards) {
-  return fmt::format("the last {} rows were {}", guards.at("run_rows").get<uint64_t>(),
-                     model::kLabelNames[guards.at("run_label") == 1]);
-}
-
 }  // namespace
 
 std::string FormatGuardsReply(const Json& reply) {
@@ -44,27 +39,13 @@ std::string FormatGuardsReply(const Json& reply) {
         "Limit on consecutive {} rows: {}{}\n", model::kLabelNames[label], FormatLimit(limit),
         limit == model_limit ? "" : fmt::format(" (in the model: {})", FormatLimit(model_limit)));
   }
-  if (guards.at("run_rows") != 0) text += fmt::format("Present run: {}\n", FormatRun(guards));
+  if (guards.at("run_rows") != 0) {
+    text += fmt::format("Present run: {} {} rows\n", guards.at("run_rows").get<uint64_t>(),
+                        model::kLabelNames[guards.at("run_label") == 1]);
+  }
   return text + fmt::format("Required fields: {}\nSuspended requirements: {}\n",
                             FormatNames(guards.at("required_fields")),
                             FormatNames(guards.at("suspended_fields")));
-}
-
-std::vector<std::string> ListGuardWarnings(const Json& guards) {
-  std::vector<std::string> warnings;
-  if (const uint64_t limit = GetLimit(guards, guards.at("run_label") == 1);
-      limit != 0 && guards.at("run_rows").get<uint64_t>() > limit / 2) {
-    warnings.push_back(fmt::format("{}; the limit is {}", FormatRun(guards), limit));
-  }
-  for (const bool label : {false, true}) {
-    if (GetLimit(guards, label) != 0 || GetLimit(guards, label, "model_") == 0) continue;
-    warnings.push_back(
-        fmt::format("the limit on consecutive {} rows is lifted", model::kLabelNames[label]));
-  }
-  for (const Json& name : guards.at("suspended_fields")) {
-    warnings.push_back(fmt::format("the requirement of field {} is suspended", name.dump()));
-  }
-  return warnings;
 }
 
 }  // namespace neurocut::tools

@@ -9,7 +9,6 @@
 #include <tuple>
 
 #include "plan/placement.h"
-#include "tools/client/guard_summary.h"
 #include "tools/client/json_response.h"
 
 namespace neurocut::tools {
@@ -212,9 +211,6 @@ void AppendData(const Json& json, StatusStyle style, std::string& output) {
                output);
   }
   auto warnings = json.at("data_warnings").get<std::vector<std::string>>();
-  if (const Json guards = json.value("guards", Json()); !guards.is_null()) {
-    std::ranges::copy(ListGuardWarnings(guards), std::back_inserter(warnings));
-  }
   for (std::string& warning : warnings) warning = HighlightText(warning, yellow, style);
   AppendItems("Check", std::move(warnings), style, output);
   AppendItems("Producers", DescribeProducers(json.at("active_producers")), style, output);
