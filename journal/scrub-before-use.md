@@ -36,8 +36,11 @@ The scrubber compares times, not versions: the same memory may write one version
 A copy whose writer has ended is overwritten by a scrubbed one, and stays on offer until then. Withdrawing it first would have reused more code, but it would also have withdrawn the checkpoints that descend from it, after an ordinary crash.
 
 This scan stays paced: at full speed it would take a large share of every server for half a minute each hour. It only skips the pause between two scans of a small partition.
-If every writer ends first, as in a power failure, the snapshot stays `unscrubbed`. It would be wrong to refuse a rollback to it, which verifies the digest of what it reads. A server's `healthy` does not wait for the scan either, since
+If every writer ends first, as in a power failure, the snapshot stays `unscrubbed`. It would be wrong to refuse a rollback to it, which verifies the digest of what it reads. The first writers' `healthy` does not wait for the scan either, since
 every server of a large cluster would then be `lagging` for much of each hour.
+
+At first no server's did. `test_disks_are_replaced_in_turn` then failed in three of four runs: a server with an empty disk had written the newest snapshot again, was `healthy`, and the next disk to go held the only scrubbed copy.
+A server that has returned since the snapshot now lags in that case, and a snapshot of the newest state is scanned without pacing, so that the wait is short in an idle cluster.
 
 ## Tests
 

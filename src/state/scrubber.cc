@@ -30,6 +30,10 @@ Version Scrubber::GetScannedVersion() const {
   return progress_ ? std::ranges::min(progress_->state_versions) : Version();
 }
 
+bool Scrubber::IsScannedSince(TimePoint time) const {
+  return progress_ && time < std::ranges::min(progress_->check_times);
+}
+
 bool Scrubber::HasUncheckedTraining() const {
   return training_version_ && *training_version_ >= GetScannedVersion();
 }
@@ -70,7 +74,7 @@ bool Scrubber::MarkScrubbedSnapshots() {
   for (const Version version : snapshot_versions_) {
     const auto file = writer_.own_files().find(version);
     if (file == writer_.own_files().end()) continue;
-    if (file->second.time < std::ranges::min(progress_->check_times)) {
+    if (IsScannedSince(file->second.time)) {
       checkpoints_.MarkScrubbed(file->second.stream_id);
     } else {
       has_marked_all = false;
@@ -114,6 +118,19 @@ void Scrubber::InitializeProgress() {
                std::vector<TimePoint>(part_count, kDistantPast)};
 }
 
+bool Scrubber::IsScanAwaited() const {
+  const Version newest_version = replica_.newest()->version();
+  // A server that returns to an idle cluster writes that snapshot again, and lags until this scan.
+  if (std::ranges::count(snapshot_versions_, newest_version) != 0 &&
+      writer_.own_files().contains(newest_version) &&
+      !IsScannedSince(writer_.own_files().at(newest_version).time)) {
+    return true;
+  }
+  // A replica outside the view may never reach awaited_version_, and one whole scan clears it.
+  return GetScrubbedStateVersion() < awaited_version_ &&
+         (awaited_version_ <= newest_version || (!may_train_ && HasUncheckedTraining()));
+}
+
 TimePoint Scrubber::Advance() {
   if (!replica_.is_open() || !checkpoints_.is_scanned()) return kDistantFuture;
   InitializeProgress();
@@ -124,10 +141,7 @@ TimePoint Scrubber::Advance() {
                   "a pass, a step or a checkpoint read memory that does not match its checksum"));
     return kDistantFuture;
   }
-  // A replica outside the view may never reach awaited_version_, and one whole scan clears it.
-  const bool is_awaited =
-      GetScrubbedStateVersion() < awaited_version_ &&
-      (awaited_version_ <= replica_.newest()->version() || (!may_train_ && HasUncheckedTraining()));
+  const bool is_awaited = IsScanAwaited();
   if (!requested_check_ && !is_awaited && now < progress_->next_slice_time) {
     return progress_->next_slice_time;
   }

@@ -71,7 +71,10 @@ class Scrubber {
   bool MarkScrubbedSnapshots();
   // The replica's newest state when the oldest of the parts' last successful checks began.
   Version GetScannedVersion() const;
+  bool IsScannedSince(TimePoint time) const;
   bool HasUncheckedTraining() const;
+  // Whether the scan goes on without pacing. Requires an open replica.
+  bool IsScanAwaited() const;
   RangeCheck StartRangeCheck(size_t range_index);
   // Resets `check` once it has succeeded.
   Status ComputeRangeSlice(std::optional<RangeCheck>& check);

@@ -160,8 +160,27 @@ std::string CopyPlanner::DescribeMissingCopy(NodeId server, const wire::Record& 
                                          topology_.GetReplicaCount(topology_.GetPartition(server)));
   const bool lacks_own_copy = holders.size() < writer_count && checkpoints_.IsWriter(server) &&
                               std::ranges::count(holders, server) == 0;
-  if (!lacks_own_copy && inventory_.SpansRequiredDomains(holders)) return {};
-  return fmt::format("snapshot {} lacks a copy", snapshot.version());
+  if (lacks_own_copy || !inventory_.SpansRequiredDomains(holders)) {
+    return fmt::format("snapshot {} lacks a copy", snapshot.version());
+  }
+  if (!AwaitsScrubbedCopy(server, snapshot.state(), holders)) return {};
+  return fmt::format("its copy of snapshot {} is unscrubbed", snapshot.version());
+}
+
+// The first writers of a snapshot are exempt, or a large cluster would lag for much of each hour.
+bool CopyPlanner::AwaitsScrubbedCopy(NodeId server, const wire::StateId& state,
+                                     std::span<const NodeId> holders) const {
+  const PartitionId partition = topology_.GetPartition(server);
+  const wire::HeldCheckpoint* copy = inventory_.FindCopy(server, partition, state);
+  if (copy == nullptr || !copy->is_unscrubbed() ||
+      replicas_.GetFirstReportVersion(server) < Version(state.version())) {
+    return false;
+  }
+  std::vector<NodeId> scrubbed_holders;
+  std::ranges::copy_if(holders, std::back_inserter(scrubbed_holders), [&](NodeId holder) {
+    return inventory_.HoldsScrubbedCopy(holder, partition, state);
+  });
+  return !scrubbed_holders.empty() && !inventory_.SpansRequiredDomains(scrubbed_holders);
 }
 
 void CopyPlanner::MarkLaggingServers(const wire::AdminState& state, const wire::Record& head,

@@ -49,6 +49,10 @@ class CopyPlanner {
   // Empty if `holders` suffice for the health of `server`.
   std::string DescribeMissingCopy(NodeId server, const wire::Record& snapshot,
                                   std::span<const NodeId> holders) const;
+  // Whether `server` has returned since the snapshot `state`, and the next replaced disk could take
+  // the last scrubbed copy until its own counts.
+  bool AwaitsScrubbedCopy(NodeId server, const wire::StateId& state,
+                          std::span<const NodeId> holders) const;
 
   const runtime::Topology& topology_;
   const ReplicaTracker& replicas_;

@@ -41,6 +41,10 @@ class ReplicaTracker {
   // The server's last report, or nullptr if it is not recent.
   const wire::ServerStatus* FindStatus(NodeId server) const;
   bool AreAllReporting() const;
+  // That of state() when the server's present process first reported to this coordinator.
+  Version GetFirstReportVersion(NodeId server) const {
+    return servers_[server.value()].first_report_version;
+  }
   // Whether the server reports, and the view policy has chosen it. All such servers reach each
   // other.
   bool IsConnected(NodeId server) const;

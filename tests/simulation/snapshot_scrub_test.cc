@@ -1,4 +1,5 @@
 // A copy of a snapshot counts only once a scrub has covered the memory that wrote it.
+#include "tests/simulation/admin_scenario.h"
 #include "tests/simulation/unchecked_run.h"
 
 namespace neurocut::simulation {
@@ -62,6 +63,31 @@ TEST(SnapshotScrubTest, SnapshotWithoutAScrubbedCopyStaysUnscrubbedAndCanBeResto
   EXPECT_EQ(FetchSnapshotHealth(run), wire::SnapshotReport::UNSCRUBBED);
   EXPECT_EQ(RollBack(run, version), OkStatus());
   EXPECT_EQ(run.cluster.decision().record().digest(), expected_digest);
+}
+
+TEST(SnapshotScrubTest, ReturnedServerIsHealthyOnlyOnceItsCopyCounts) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    run.clients.set_producing(false);
+    run.scheduler.RunFor(3s);
+    ASSERT_TRUE(admin.Call(MakeAdminRequest(wire::AdminRequest::CREATE_SNAPSHOT)).ok());
+    run.scheduler.RunFor(3s);
+    run.cluster.Kill(NodeId(0), Crash::kPower, 1ms);
+    run.cluster.GetMachine(NodeId(0)).disk.RestoreImage({});
+    run.cluster.set_interceptor([](NodeId, NodeId receiver, wire::Envelope& message) {
+      if (receiver != NodeId(0) || !message.has_desired_state()) return true;
+      message.mutable_desired_state()->clear_retention();  // As if its scan took minutes.
+      message.mutable_desired_state()->mutable_storage()->clear_missing_snapshot();
+      return true;
+    });
+    run.scheduler.RunFor(10s);
+    EXPECT_TRUE(FetchReport(run).nodes(0).lag_reason().ends_with("is unscrubbed"));
+    run.cluster.set_interceptor(nullptr);
+    run.ExpectHealth();
+    EXPECT_EQ(admin.Call({})->snapshots(0).health(), wire::SnapshotReport::REPLICATED);
+    run.clients.set_producing(true);
+  };
+  RunScenario({.partition_count = 1, .replica_count = 2}, scenario, 1, MakeSmallDenseModel);
 }
 
 TEST(SnapshotScrubTest, MarkerIsRemovedWithItsSnapshot) {
