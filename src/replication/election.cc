@@ -309,4 +309,22 @@ void Election::FinishOperation(const runtime::RegisterValue& value) {
   last_coordinator_activity_time_ = now;
 }
 
+void Election::CheckInvariants() const {
+  NEUROCUT_CHECK(epoch_start_times_.size() <= kMaxCountedEpochs);
+  NEUROCUT_CHECK(operation_ || !is_call_outstanding_);
+  if (is_coordinator_) {
+    // Only a write of this process that has landed gives the role.
+    NEUROCUT_CHECK(is_caught_up_ && revision_ > 0 && !epoch_start_times_.empty());
+    NEUROCUT_CHECK(!operation_ || (!operation_->bytes.empty() && !operation_->is_claim));
+  }
+  if (!operation_) return;
+  // A read must never change the register, and a write must follow the last value that was seen.
+  NEUROCUT_CHECK(
+      operation_->expected_revision ==
+      (operation_->bytes.empty() ? runtime::ConsensusRegister::kImpossibleRevision : revision_));
+  NEUROCUT_CHECK(!operation_->is_claim || (is_caught_up_ && !operation_->bytes.empty()));
+  NEUROCUT_CHECK(!operation_->known_version ||
+                 *operation_->known_version <= Version(log_.head()->version()));
+}
+
 }  // namespace neurocut::replication

@@ -57,6 +57,7 @@ class Election {
   void Resign();
 
   TimePoint Advance();
+  void CheckInvariants() const;
 
  private:
   struct Operation {

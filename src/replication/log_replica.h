@@ -4,14 +4,15 @@
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
-#include "replication/applied_batch_table.h"
-#include "replication/incomplete_snapshot.h"
+#include "replication/log_appender.h"
+#include "replication/log_fault_handler.h"
+#include "replication/log_index.h"
+#include "replication/table_replica.h"
 #include "runtime/environment.h"
 #include "runtime/identifiers.h"
 #include "storage/log_files.h"
@@ -34,30 +35,38 @@ class LogReplica {
   // The other methods may be called only once the files have been read.
   bool is_open() const { return is_open_; }
   // The newest known record, or nullptr.
-  const wire::Record* head() const;
-  const wire::Record* FindRecord(Version version) const;
-  const wire::Record* FindRecordAtOrAfter(Version version) const;
+  const wire::Record* head() const { return index_.head(); }
+  const wire::Record* FindRecord(Version version) const { return index_.FindRecord(version); }
+  const wire::Record* FindRecordAtOrAfter(Version version) const {
+    return index_.FindRecordAtOrAfter(version);
+  }
   const wire::Segment* FindSegmentHeader(runtime::SegmentKey key) const;
-  bool IsSegmentDurable(runtime::SegmentKey key) const;
-  std::optional<uint64_t> FindHash(Version version) const;
-  const AppliedBatchTable& applied_batch_table() const { return applied_batch_table_; }
+  bool IsSegmentDurable(runtime::SegmentKey key) const { return index_.IsSegmentDurable(key); }
+  std::optional<uint64_t> FindHash(Version version) const { return index_.FindHash(version); }
+  const AppliedBatchTable& applied_batch_table() const { return table_.table(); }
   const std::optional<IncompleteSnapshot>& incomplete_snapshot() const {
-    return incomplete_snapshot_;
+    return table_.incomplete_snapshot();
   }
   // The disk alone suffices to recover the applied batch table and to replay up to this version.
-  std::optional<Version> durable_version() const { return durable_version_; }
+  std::optional<Version> durable_version() const { return index_.durable_version(); }
 
   // Halts the node if `record` contradicts a known one.
   void AddRecord(const wire::Record& record);
   // Tells `writer`, if any, once the segment is durable. May drop it while the disk lags.
   void AddSegment(const wire::Segment& segment, std::optional<NodeId> writer);
   // Completes the stored snapshot with the page, or keeps it for a later InstallAppliedBatchTable.
-  void AddAppliedBatchTablePage(std::string_view bytes);
-  void InstallAppliedBatchTable(const wire::AppliedBatchTableSnapshot& snapshot);
+  void AddAppliedBatchTablePage(std::string_view bytes) { table_.AddPage(bytes); }
+  void InstallAppliedBatchTable(const wire::AppliedBatchTableSnapshot& snapshot) {
+    table_.InstallSnapshot(snapshot);
+  }
 
-  std::optional<std::string_view> FindAppliedBatchTablePage(uint64_t hash) const;
+  std::optional<std::string_view> FindAppliedBatchTablePage(uint64_t hash) const {
+    return table_.FindPage(hash);
+  }
   // Passes on the snapshot of the present applied batch table, which a job serializes.
-  void SerializeAppliedBatchTable(std::move_only_function<void(std::string)> on_done);
+  void SerializeAppliedBatchTable(std::move_only_function<void(std::string)> on_done) {
+    table_.SerializeTable(std::move(on_done));
+  }
   // Passes on, in order, those of `keys` that are on the disk and intact. A damaged one becomes a
   // hole.
   void ReadSegments(const std::vector<runtime::SegmentKey>& keys, SegmentHandler on_done);
@@ -76,76 +85,24 @@ class LogReplica {
 
   void Advance();
   // In bytes: the committed limit, or else the one that this disk stores.
-  uint64_t GetRetentionLimit() const;
+  uint64_t GetRetentionLimit() const { return faults_.GetRetentionLimit(); }
+  void CheckInvariants() const;
 
  private:
-  struct RecordEntry {
-    wire::Record record;
-    uint64_t hash = 0;
-    bool is_durable = false;
-  };
-  struct SegmentEntry {
-    wire::Segment header;  // Without rows.
-    bool is_queued = false;
-    std::optional<storage::LogLocation> location;             // Present once it is durable.
-    std::optional<storage::LogLocation> unreadable_location;  // Its read error may be transient.
-    std::optional<NodeId> writer;
-  };
-  struct PendingHalt {
-    Status error;
-    std::optional<Version> trim_version;  // Set if the stored log is obsolete.
-    std::optional<Version> head_version;  // Set if the retention limit of that version is needed.
-    TimePoint deadline;
-  };
-
   void Load(storage::LogContents contents);
-  void InstallStoredSnapshot(wire::AppliedBatchTableSnapshot snapshot);
-  // Replay needs the log from here on.
-  Version GetOldestNeededVersion() const;
-  // The copy is kept from here on, which also covers the stored applied batch table.
+  // The copy is kept from here on, which covers replay and the stored applied batch table.
   Version GetOldestKeptVersion() const;
-  void QueueBlock(storage::BlockType type, Version version, std::string payload,
-                  runtime::SegmentKey key);
-  void WriteQueuedBlocks();
-  void MarkSegmentDurable(runtime::SegmentKey key, storage::LogLocation location);
-  void ReportStored(runtime::SegmentKey key, NodeId writer);
-  void AdvanceAppliedBatchTable();
-  void AdvanceDurableVersion();
-  AppliedBatchTablePagesByHash ListKnownPages() const;
-  // Writes one file, so that log blocks do not wait long: a page, or else a due snapshot.
-  void StoreNextAppliedBatchTableFile();
-  void StoreAppliedBatchTableAndTrim();
-  void HaltAfterFailedWrite(Status error);
-  void FreeSpaceAndHaltIfDue();
-  void CheckUnreadableBlocksIfDue();
+  void TrimIfPermitted();
 
   runtime::Environment& environment_;
   storage::LogFiles files_;  // Only disk jobs use its methods that are not thread-safe.
-  const Version initial_version_;
+  LogIndex index_;
+  TableReplica table_;
+  LogAppender appender_;
+  LogFaultHandler faults_;
   bool is_open_ = false;
-  std::map<Version, RecordEntry> records_;
-  std::map<runtime::SegmentKey, SegmentEntry> segments_;
-  AppliedBatchTable applied_batch_table_;
-  Version stored_applied_batch_table_version_;
-  // The dropped pages of applied_batch_table_ and its first ones; the last may be in progress.
-  size_t stored_page_count_ = 0;
-  AppliedBatchTablePagesByHash received_pages_;
-  std::optional<IncompleteSnapshot> incomplete_snapshot_;
-  bool is_storing_applied_batch_table_ = false;
-  Version trimmed_version_;
-  std::optional<Version> newest_stored_record_version_;  // Absent if the disk has no record.
   bool has_received_record_ = false;
-  bool has_failed_write_ = false;
-  std::optional<PendingHalt> pending_halt_;
-  TimePoint next_block_check_time_ = kDistantFuture;
-  std::optional<Version> last_complete_version_;  // At the last of those checks.
-  std::optional<Version> durable_version_;
-
-  std::vector<storage::LogBlock> queued_blocks_;
-  std::vector<runtime::SegmentKey> queued_keys_;  // One for each block; used for segments only.
-  uint64_t queued_byte_count_ = 0;
-  bool is_writing_ = false;
-  TimePoint write_start_time_;
+  Version trimmed_version_;  // At most table_.stored_version().
 };
 
 }  // namespace neurocut::replication

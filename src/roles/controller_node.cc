@@ -426,6 +426,8 @@ TimePoint ControllerNode::Advance() {
 }
 
 void ControllerNode::CheckInvariants() const {
+  log_.CheckInvariants();
+  election_.CheckInvariants();
   if (coordinator_) coordinator_->CheckInvariants();
 }
 
