@@ -111,7 +111,7 @@ TimePoint CommitTokenChecker::Advance() {
   const std::lock_guard lock(mutex_);
   if (const wire::RecordId& id = versions_.seen_record_id(); id.hash() != token_hash_) {
     token_hash_ = id.hash();
-    token_ = fmt::format("{}:{:016x}:{}", id.version(), id.epoch_id(), cluster_id_);
+    token_ = FormatCommitToken(id, cluster_id_);
   }
   if (refused_version_ && now >= next_warning_time_) {
     next_warning_time_ = now + environment_.tuning().stability_window;

@@ -103,6 +103,10 @@ Status MakeLostLogError(const wire::Record& head) {
                    head.version());
 }
 
+std::string FormatCommitToken(const wire::RecordId& id, const std::string& public_id) {
+  return fmt::format("{}:{:016x}:{}", id.version(), id.epoch_id(), public_id);
+}
+
 std::string GetPublicClusterId(const std::string& cluster_id, const wire::AcceptedLoss& loss) {
   return loss.cluster_id().empty() ? cluster_id : loss.cluster_id();
 }

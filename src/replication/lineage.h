@@ -67,6 +67,9 @@ bool IsExcludedByLoss(const wire::Record& record, const wire::AcceptedLoss& loss
 // The error of a controller whose log, which ends with `head`, is not of the history that was kept.
 Status MakeLostLogError(const wire::Record& head);
 
+// See CommitTokenChecker. `public_id` is the cluster id that clients see.
+std::string FormatCommitToken(const wire::RecordId& id, const std::string& public_id);
+
 // The id that clients see. `cluster_id` is that of the cluster file.
 std::string GetPublicClusterId(const std::string& cluster_id, const wire::AcceptedLoss& loss);
 

@@ -6,6 +6,7 @@
 
 #include "model/directory/model_file.h"
 #include "model/load_network.h"
+#include "replication/lineage.h"
 #include "roles/directory_lock.h"
 #include "tools/archive/log_copier.h"
 #include "tools/archive/retention_limit.h"
@@ -91,6 +92,22 @@ StatusOr<archive::Manifest> FetchManifest(BlockingClient& client, const ClusterI
 Status CheckSameLog(BlockingClient& client, const Archive& archive) {
   ASSIGN_OR_RETURN(const ModelDescription model, FetchModelDescription(client));
   return archive.CheckFingerprint(model.fingerprint);
+}
+
+// Fails unless `record`, which an earlier run copied, is in the cluster's history. A later record
+// shows that for 16 epochs only, but a gateway checks a commit token by the full lineage.
+Status CheckSameHistory(std::vector<Endpoint> endpoints, const Archive& archive,
+                        const wire::Record& record) {
+  const auto identity = std::make_shared<ClusterIdentity>();
+  identity->SetIdIfUnknown(archive.manifest.cluster_id());
+  identity->ObserveCommitToken(replication::FormatCommitToken(replication::MakeRecordId(record),
+                                                              archive.manifest.cluster_id()));
+  for (Endpoint& endpoint : endpoints) endpoint.cluster = identity;
+  // Any producer's query is checked, and needs no coordinator.
+  Status status = BlockingClient(endpoints).Get("/v1/producers/archive").status();
+  if (status.ok() || IsRetryable(status)) return status;
+  return AddContext(status, fmt::format("cannot continue the archive's version {} in {}",
+                                        record.version(), archive.path.string()));
 }
 
 // An export reports a directory that could not be removed.
@@ -210,6 +227,11 @@ class Archiver {
   Status CopyLog() {
     const StatusOr<ClusterPosition> position = FetchPosition(client_);
     if (!position.ok()) return TolerateError(position.status());
+    if (!has_checked_history_ && copier_.newest_record().version() != 0) {
+      const Status status = CheckSameHistory(endpoints_, archive_, copier_.newest_record());
+      if (!status.ok()) return TolerateError(status);
+    }
+    has_checked_history_ = true;
     if (!retention_megabytes_) {
       const StatusOr<uint64_t> limit = RaiseRetentionLimit(
           endpoints_, options_.retention_megabytes, position->controller_indices,
@@ -330,6 +352,7 @@ class Archiver {
   uint32_t controller_count_ = 0;
   std::optional<uint64_t> start_version_;
   std::optional<uint64_t> reported_version_;  // Gaps up to it are not new.
+  bool has_checked_history_ = false;  // From then on, the client sends its own commit token.
   bool has_new_gap_ = false;
   bool is_search_finished_ = false;
   uint64_t snapshot_applied_rows_ = 0;  // Of the newest snapshot.

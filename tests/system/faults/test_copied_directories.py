@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import re
 import shutil
 import subprocess
@@ -12,9 +13,11 @@ from harness.processes import get_error_output, run_neurocut, wait_until
 from harness.workload import PROBE_ROWS, make_batch
 from test_lost_commits import (
     LOSS_MESSAGE,
+    MAX_LINEAGE_SIZE,
     ROWS_PER_BATCH,
     check_stop,
     get_cluster_id,
+    hide_copies,
     restore_controllers,
     start_and_copy_controllers,
     train_batches,
@@ -112,6 +115,38 @@ def test_copies_need_an_operator_only_as_a_majority(create_scenario, tmp_path):
     cluster.start()
     assert get_cluster_id(cluster) == cluster_id
     assert cluster.get_gateway().get_model_state() == expected_state
+
+
+def test_archive_refuses_an_unnoticed_restore_after_many_elections(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, checkpoint_interval_ms=200)
+    cluster.stop()
+    copy_directory(cluster.directory, tmp_path / "backup")
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(0, ROWS_PER_BATCH))
+    cluster.run_client("archive", tmp_path / "archive")
+    lost_version = cluster.get_gateway().get_status()["version"]
+    cluster.stop()
+    restore_by_rename(tmp_path / "backup", cluster.directory)
+    hide_copies(cluster.directory)
+    cluster.start()
+    gateway = cluster.get_gateway()
+    wait_until(lambda: gateway.get_status()["version"] > lost_version, "the version is reused")
+    for _ in range(MAX_LINEAGE_SIZE):
+        cluster.stop()
+        cluster.start()
+    # No remaining record's lineage reaches the archive's version.
+    paths = list(cluster.directory.glob("nodes/*/log/log-*"))
+    cluster.stop()
+    cluster.start()
+    sequences = itertools.count(1)
+    wait_until(
+        lambda: (
+            cluster.get_gateway().train_batch(make_batch(next(sequences), ROWS_PER_BATCH))
+            and not any(path.exists() for path in paths)
+        ),
+        "the log is trimmed",
+    )
+    assert "lost commits" in cluster.run_client("archive", tmp_path / "archive", check=False).stderr
 
 
 class ScoreRecorder:
