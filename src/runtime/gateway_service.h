@@ -85,6 +85,9 @@ struct TrainRequest {
   // Of the transactions' field values, which `rows` does not determine. Absent for raw inputs.
   std::optional<uint64_t> field_value_hash;
   std::optional<wire::FileRows> file_rows;
+  // See wire::Batch. With a last_sequence, `rows` and `labels` may be empty.
+  std::optional<uint64_t> last_sequence;
+  std::optional<uint64_t> no_rollback_after;
 };
 
 struct TrainReply {
@@ -119,6 +122,8 @@ struct ProducerReply {
   wire::ProducerState::RolledBack rolled_back = wire::ProducerState::NONE;
   wire::LearnedRowsReply learned_rows;  // From QueryLearnedRows, which sets no other but `version`.
   std::vector<wire::EpochStart> lineage;  // Likewise, from QueryRunner::GetFullLineage.
+  std::vector<wire::SequenceRange> rolled_back_ranges;
+  std::vector<wire::SequenceRange> possibly_rolled_back_ranges;
 };
 
 template <typename Reply>
