@@ -17,7 +17,7 @@
 #include "engine/change_set.h"
 #include "engine/line_reader.h"
 #include "engine/old_lines.h"
-#include "engine/snapshot.h"
+#include "engine/state_chunk.h"
 #include "engine/step_writer.h"
 #include "model/network.h"
 

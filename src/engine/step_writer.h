@@ -8,7 +8,7 @@
 #include "engine/change_set.h"
 #include "engine/delta_merger.h"
 #include "engine/old_lines.h"
-#include "engine/snapshot.h"
+#include "engine/state_chunk.h"
 
 namespace neurocut::engine {
 

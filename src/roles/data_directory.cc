@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster/files.h"
-#include "engine/snapshot.h"
+#include "engine/state_chunk.h"
 #include "model/arithmetic.h"
 
 namespace neurocut::roles {
@@ -24,7 +24,7 @@ std::string FormatIdentity(const cluster::ClusterConfig& config, NodeId self,
       kDataDirectoryVersion, config.cluster_id, config.nodes[self.value()].name,
       config.partition_count(), replica_count, config.CountNodes(runtime::Role::kController),
       self.value(), model_fingerprint, model::kFirstArithmeticVersion,
-      engine::kSnapshotFormatVersion);
+      engine::kStateChunkFormatVersion);
   if (const std::optional<uint64_t> hash = cluster::HashPlacement(config)) {
     identity += fmt::format("placement = \"{:016x}\"\n", *hash);
   }

@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "engine/export_chunk.h"
-#include "engine/snapshot.h"
+#include "engine/state_chunk.h"
 
 namespace neurocut::state {
 namespace {

@@ -35,7 +35,7 @@ uint64_t Replica::GetSpareMemoryBytes() const {
                   environment_.tuning().storage.min_spare_memory_bytes);
 }
 
-uint64_t Replica::GetHistoryBytes(std::optional<Version> held_version) const {
+uint64_t Replica::GetUndoLogBytes(std::optional<Version> held_version) const {
   const auto first_step =
       std::partition_point(undo_log_.begin() + 1, undo_log_.end(), [&](const UndoLogEntry& entry) {
         return entry.creation_time < trim_horizon_ &&

@@ -71,7 +71,7 @@ class Replica {
   uint64_t GetSpareMemoryBytes() const;
   // The memory of the committed steps that TrimUndoLog keeps for their age, or that follow
   // `held_version`. It omits those that only other handles keep.
-  uint64_t GetHistoryBytes(std::optional<Version> held_version) const;
+  uint64_t GetUndoLogBytes(std::optional<Version> held_version) const;
 
   void Open(std::unique_ptr<engine::Partition> partition, ReplicaState state);
   // No user of the partition or of a handle may remain.

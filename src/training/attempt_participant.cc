@@ -104,7 +104,7 @@ bool AttemptParticipant::DropAttemptOverBudget(uint64_t history_bytes) {
 
 bool AttemptParticipant::EnforceMemoryBudget(std::optional<Version> checkpoint_version) {
   if (!replica_.is_open()) return std::exchange(max_history_bytes_, std::nullopt).has_value();
-  const uint64_t history_bytes = replica_.GetHistoryBytes(checkpoint_version);
+  const uint64_t history_bytes = replica_.GetUndoLogBytes(checkpoint_version);
   const bool has_dropped = DropAttemptOverBudget(history_bytes);
   const bool was_full = max_history_bytes_.has_value();
   // Waiting for half of it to expire bounds the number of attempts that a step needs.

@@ -1,4 +1,4 @@
-#include "engine/snapshot.h"
+#include "engine/state_chunk.h"
 
 #include <algorithm>
 #include <bit>
@@ -146,7 +146,7 @@ void DirtyCells::ApplyMissedCuts(size_t block) {
 StateChunk EncodeStateChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
                             ChunkScope scope, uint64_t cursor) {
   StateChunk chunk;
-  AppendValue(chunk.bytes, kSnapshotFormatVersion);
+  AppendValue(chunk.bytes, kStateChunkFormatVersion);
   DirtyRun run;
   ParameterIndex next_index = 0;
   for (uint64_t work = 0; cursor < dirty_cells.word_count() && work < kChunkWork;) {
@@ -161,9 +161,9 @@ StateChunk EncodeStateChunk(const ParameterReader& reader, const DirtyCells& dir
 
 StatusOr<std::vector<Change>> DecodeStateChunk(std::string_view bytes) {
   ByteReader reader(bytes);
-  if (const auto format = reader.ReadValue<uint8_t>(); format != kSnapshotFormatVersion) {
+  if (const auto format = reader.ReadValue<uint8_t>(); format != kStateChunkFormatVersion) {
     return MakeError(StatusCode::kDataLoss, "state chunk has format version {}; expected {}",
-                     format, kSnapshotFormatVersion);
+                     format, kStateChunkFormatVersion);
   }
   std::vector<Change> changes;
   for (ParameterIndex next_index = 0; !reader.empty(); next_index = changes.back().index + 1) {

@@ -1,6 +1,6 @@
 // Tracking of changed cells, and their encoding in state chunks:
 //
-//   chunk = uint8(kSnapshotFormatVersion) cell*
+//   chunk = uint8(kStateChunkFormatVersion) cell*
 //   cell  = varint(index - previous index - 1) float32(value)
 //
 // Indices ascend, and the index before a chunk's first is -1, so each chunk decodes by itself.
@@ -20,7 +20,7 @@
 namespace neurocut::engine {
 
 // Also covers the numbering of the cells.
-inline constexpr uint8_t kSnapshotFormatVersion = 1;
+inline constexpr uint8_t kStateChunkFormatVersion = 1;
 
 // Which parameters a series of chunks holds.
 enum class ChunkScope {
