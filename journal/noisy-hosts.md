@@ -42,7 +42,7 @@ The first guess was three times too harsh. We chose 2 and 11, between the last t
 
 ## Baseline
 
-398 servers on 22 + 13 + 5 partitions, 400 scores and 80,000 rows a second offered. A run takes 60 to 100 CPU seconds, and this took under four minutes on three cores:
+398 servers on 22 + 13 + 5 partitions, 400 scores and 80,000 rows a second offered. A run takes one to two CPU minutes, and this took under four minutes on three cores:
 
 ```
 build/bin/simulate_load --load 0.016 --training-load 2 --row-scale 25 --warmup-seconds 3 --seconds 15 --noise quiet noisy --count 3

@@ -60,7 +60,7 @@ The simulated baseline of [noisy-hosts.md](noisy-hosts.md), in ms for each prepa
 | Discarded attempts | 0 | 46 | 46 |
 | Step | 217 | 422 | Also 18 of the waiting nodes' own stalls |
 
-- Waits for single nodes, rows aside, grow from 48 to 279 ms. That is all of the difference, and none of it shrinks with the step.
+- Waits for single nodes, rows aside, grow from 48 to 279 ms. That is all of the difference, although the noisy steps are smaller.
 - The largest is **`prepared`: waiting for the last replica to apply deltas**, which computes nothing that the step needs. We had expected evictions to lead, but they are a ninth.
 - Forward replies are hedged, and still cost as much as backward ones.
 - On quiet hosts, **the critical pass spends 59 ms reading its rows**, over a quarter of the step. Controllers are 46% to 62% busy in the model, and all routers ask at once. On 24 real processes it was 15 ms of 300. Check it on machines.
