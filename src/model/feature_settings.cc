@@ -207,13 +207,8 @@ std::string FormatEncodingKeys(const FeatureSettings& features) {
   if (features.linear_input_count > 0) {
     text += fmt::format("linear_inputs = {}\n", features.linear_input_count);
   }
-  for (const auto& [key, names] :
-       {std::pair("verbatim", &features.verbatim), std::pair("decimal", &features.decimal)}) {
-    if (names->empty()) continue;
-    text += fmt::format("{} = [\n", key);
-    for (const std::string& name : *names) text += "  " + QuoteTomlString(name) + ",\n";
-    text += "]\n";
-  }
+  text += FormatTomlNameList("verbatim", features.verbatim);
+  text += FormatTomlNameList("decimal", features.decimal);
   if (!features.encodings.empty()) {
     text += "encodings = [\n";
     for (const auto& [name, weight, quantiles, common] : features.encodings) {

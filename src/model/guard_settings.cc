@@ -65,11 +65,8 @@ std::string FormatGuardSettings(const GuardSettings& guards) {
     if (guards.run_limits[label] == 0) continue;
     text += fmt::format("max_{}_run = {}\n", kLabelNames[label], guards.run_limits[label]);
   }
-  for (const auto& [key, names] : {std::pair("required_fields", &guards.required_fields),
-                                   std::pair("suspended_fields", &guards.suspended_fields)}) {
-    if (names->empty()) continue;
-    text += fmt::format("{} = {}\n", key, FormatTomlArray(*names, QuoteTomlString));
-  }
+  text += FormatTomlNameList("required_fields", guards.required_fields);
+  text += FormatTomlNameList("suspended_fields", guards.suspended_fields);
   if (guards.initial_run.row_count != 0) {
     text += fmt::format("run_label = {:d}\nrun_rows = {}\n", guards.initial_run.label,
                         guards.initial_run.row_count);

@@ -14,6 +14,13 @@ std::string QuoteTomlString(const std::string& text) {
   return stream.str();
 }
 
+std::string FormatTomlNameList(std::string_view key, const std::vector<std::string>& names) {
+  if (names.empty()) return "";
+  std::string text = fmt::format("{} = [\n", key);
+  for (const std::string& name : names) text += "  " + QuoteTomlString(name) + ",\n";
+  return text + "]\n";
+}
+
 std::string FormatTomlFloat(float value) {
   std::string text = fmt::format("{}", value);
   double parsed = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace neurocut::model {
@@ -10,6 +11,10 @@ inline constexpr size_t kTomlLineWidth = 90;
 
 // Returns the UTF-8 `text` as a TOML basic string on one line.
 std::string QuoteTomlString(const std::string& text);
+
+// Returns the key and its array, or an empty text without `names`. Each name has its own line, so
+// that deleting the lines that name a field leaves the others.
+std::string FormatTomlNameList(std::string_view key, const std::vector<std::string>& names);
 
 // TOML numbers are float64, so the text gives `value` after both roundings.
 std::string FormatTomlFloat(float value);

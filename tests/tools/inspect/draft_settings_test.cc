@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <regex>
+
 #include "base/random.h"
 #include "model/load_network.h"
 #include "tests/tools/client/temporary_file.h"
@@ -107,6 +109,20 @@ TEST(DraftSettingsTest, GuardsFollowEveryRowOfTheFile) {
   EXPECT_THAT(guards.required_fields, ElementsAre("shop", "amount"));
   EXPECT_GT(guards.run_limits[0], 96);
   EXPECT_GT(guards.run_limits[1], 400);
+}
+
+TEST(DraftSettingsTest, DeletingTheLinesOfAFieldKeepsTheOthersRequired) {
+  std::string text = "shop,device,amount,y\n";
+  for (int index = 0; index < 1000; ++index) {
+    text += fmt::format("s{},d{},{}.5,{:d}\n", index % 3, index % 5, index % 101, index % 7 == 0);
+  }
+  const TemporaryFile file(text);
+  const ModelDraft draft =
+      DraftModel(ProfileTable(file.path(), {.label_column = "y"}).value()).value();
+  const std::string edited_text =
+      std::regex_replace(draft.toml_text, std::regex(".*\"device\".*\n"), "");
+  EXPECT_THAT(model::ParseGeneratedNetwork(edited_text).value()->settings().guards.required_fields,
+              ElementsAre("shop", "amount"));
 }
 
 }  // namespace
