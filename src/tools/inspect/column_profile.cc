@@ -266,13 +266,17 @@ class Profiler {
     ColumnProfile& column = profile_.columns[index];
     ColumnState& state = states_[index];
     std::string buffer;
-    const std::string_view category = GetCategory(text, buffer);
-    column.has_fraction =
-        column.has_fraction || (category.contains('.') && ParseCellNumber(category, false));
+    // The bits of a fraction identify it too, and are faster to get than its canonical text.
+    const std::array number_bits = {number.value_or(0)};
+    const bool is_fraction = number && *number != std::floor(*number);
+    const std::string_view category =
+        is_fraction ? ViewBytes(number_bits) : GetCategory(text, buffer);
     if (!category.empty()) {
       ++column.values.present_count;
       state.values.AddValue(HashBytes(category), text);
     }
+    column.has_fraction = column.has_fraction || is_fraction ||
+                          (category.contains('.') && ParseCellNumber(category, false));
     if (!number) {
       column.has_dotted_code = column.has_dotted_code || HasDotBetweenDigits(text);
       if (column.text_count++ == 0) column.first_text_line_number = line_number;

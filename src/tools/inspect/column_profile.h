@@ -71,7 +71,7 @@ struct ColumnProfile {
   uint64_t decimal_comma_count = 0;     // Texts that --decimal-comma would make numbers.
   uint64_t formatted_number_count = 0;  // Texts such as $5, 12% or 1.234,50.
   uint64_t first_text_line_number = 0;
-  bool has_fraction = false;       // A category such as 1.1, with a dot whatever the options.
+  bool has_fraction = false;       // A number such as 1.1, also if the options expect a comma.
   bool has_dotted_code = false;    // A text such as 1.2.3 or V57.1.
   uint64_t long_number_count = 0;  // Of 10 or more digits, whatever their sign.
   bool has_nested_value = false;   // A JSON object or array.

@@ -83,14 +83,13 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
 // A model refuses the category 1.10 unless the field is declared, since it may or may not be 1.1.
 void DeclareSpellings(const ColumnProfile& column, model::FeatureSettings& features,
                       std::vector<std::string>& warnings) {
-  const bool has_fractions = column.has_fraction || !column.has_only_integers;
-  if (column.spelling_collision || (has_fractions && column.has_dotted_code)) {
+  if (column.spelling_collision || (column.has_fraction && column.has_dotted_code)) {
     features.verbatim.push_back(column.name);
     warnings.push_back(fmt::format(
         "in {}, {}, so it is verbatim; clients must spell its values as the file does",
         model::QuoteTomlString(column.name),
         column.spelling_collision.value_or("some values with a dot are codes and not numbers")));
-  } else if (has_fractions) {
+  } else if (column.has_fraction) {
     features.decimal.push_back(column.name);
   }
 }
