@@ -1,5 +1,6 @@
 """A drafted model learns rare values and new ids, and reports how full its inputs are."""
 
+import itertools
 import math
 import random
 import statistics
@@ -31,6 +32,28 @@ def train_rows(gateway, producer_id, rows):
         labels = [transaction.pop("fraud") for transaction in transactions]
         batch = {"producer_id": producer_id, "sequence": sequence, "labels": labels}
         gateway.train_batch(batch | {"transactions": transactions})
+
+
+def test_a_rare_value_of_a_nearly_constant_field_is_learned(start_cluster, tmp_path):
+    generator = random.Random(7)
+    # Scores follow a value's latest rows, so random labels would make them vary by about 0.1.
+    failed_labels = itertools.cycle([0, 1])
+    rows = []
+    for _ in range(40_000):
+        check = generator.choices(["passed", "failed", "skipped"], [990, 5, 5])[0]
+        is_fraud = next(failed_labels) if check == "failed" else generator.random() < 0.02
+        rows.append({"shop": f"s{generator.randrange(50)}", "check": check, "fraud": int(is_fraud)})
+    path = write_table(tmp_path / "rows.csv", rows)
+    cluster = start_drafted_cluster(start_cluster, path)
+    cluster.run_client("train", path, label="fraud")
+
+    def get_mean_score(check):
+        probe_rows = [{"shop": f"s{shop}", "check": check} for shop in range(50)]
+        return statistics.fmean(cluster.get_gateway().score_rows(probe_rows)["scores"])
+
+    assert get_mean_score("failed") == pytest.approx(0.5, abs=0.15)
+    assert get_mean_score("passed") == pytest.approx(0.02, abs=0.01)
+    assert get_mean_score("skipped") < 0.06
 
 
 def test_unseen_ids_keep_the_base_rate_after_tenfold_growth(start_cluster, tmp_path):
