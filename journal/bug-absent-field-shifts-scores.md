@@ -1,12 +1,13 @@
-# Open: one absent field multiplies a drafted model's mean score
+# One absent field multiplied a drafted model's mean score
 
 Found by a model testing the documented caveats.
 
 - **How it shows.** On synthetic sales whose fraud shows only in the ratio of two fields, rows without one of them get a mean score of 0.42, and complete rows 0.031.
   The finder measured up to 26 times. The scores equal the reference.
 - **Cause.** An absent field sets no input. A model that never trained on that has nothing to cancel the other field's large weights.
-- **Why it is open.** Dropping fields in training and required fields both failed, as below.
-- **Test.** `test_absent_field_keeps_the_mean_score` in `tests/system/test_known_learning_issues.py` is a strict expected failure.
+- **Fix.** `draft` lists each field that every row has as required, and a score without one is refused; see [guards.md](guards.md). That was first rejected, as below. An admin action now
+  suspends the requirement, and a field that training sometimes lacked is learned as such.
+- **Test.** `test_a_score_without_a_field_that_training_always_had_is_refused` in `tests/system/test_drafted_learning.py`.
 
 ## Failed attempt: drop fields in training
 

@@ -68,3 +68,30 @@ version 2, and from 13% less to 31% more to score, with a median of 12% more. Th
 
 The 16 dense neurons for wide tables are the only change after the freeze. They cost 0.3% on the tuning table. The one held-out table that they affect, seed 1003, had given 0.1262
 against Vowpal Wabbit's 0.1406 and LightGBM's 0.1299, and was replaced with a fresh seed.
+
+## Rare values of a nearly constant field
+
+The discount above scaled a whole field by one minus the probability that two rows match. A flag on 0.5% of the rows, with 40% fraud, so got a weight of 0.02 and scored
+like every other row. Now the value of at least 90% of the rows keeps exactly that weight, as `common`, and the others get one from their own effects. Measuring those without the common
+value matters: it has nearly the base rate, and its many rows hide the variance of the rest. `inputs_per_row`, and so every rate, follows the common weight and stays as it was.
+
+Second-half log loss of single runs, by the share from which a value is common. The first five tables were generated after the design was fixed. In brackets is the mean score of flagged
+rows, whose true rate is 0.40.
+
+| Table | `e6a0ecc` | 90% (chosen) | 60% |
+|---|---|---|---|
+| A flag of 0 or 1 on 0.2% of 100,000 rows | 0.0603 (0.011) | 0.0581 (0.30) | The same |
+| A text flag on 50 of 100,000 rows | 0.0561 (0.010) | 0.0559 (0.16) | The same |
+| Three values, with 85%, 14.5% and a flag on 0.5% | 0.0615 (0.38) | The same | 0.0614 (0.39) |
+| 30 flags, 100,000 rows | 0.0909 | 0.0885 | The same |
+| 200 flags, 20,000 rows | 0.5606 | 0.4591 | The same |
+| kernlab's spam, with word counts as present or absent | 0.1949 | 0.1798 | 0.1554 |
+| churn | 0.2008 | 0.1858 | 0.1838 |
+| dna; over all rows | 0.2158; 0.3070 | The same | 0.2160; 0.3658 |
+
+A lower share helps spam, but dna's first steps then overshoot: 19% worse over all rows at 60%, and 11% at 80%. So the first guess, 90%, stayed.
+
+A first test expected 0.5 for a flag and got 0.78, which looked like overshoot from the weight of 2.4. It was not. Over six seeds the scores ranged from 0.37 to 0.65 with that weight, and from 0.39 to 0.61
+with a weight of 1: a value's score follows its latest rows. With 40 flagged rows, the weight of 2.4 gave them a loss of 0.77, 1.5 gave 0.80, and 1 gave 0.95.
+
+Timestamps and crosses are still discounted as a whole. A cross is nearly constant only if all its fields are.

@@ -42,3 +42,60 @@ and 34 quantities.
   which does identify its route, and two evenly distributed rates. A uniform quantity that says nothing about the label
   cannot be told from an id, so a choice by shape alone gets a warning.
 - The row number rule missed large files, because a few of 200,000 32-bit hashes collide. The name had hidden that.
+
+## Millions of ids
+
+In a sample of 200,000 rows, 2.2 million cards with four rows each are 97% distinct, so the card was left out as a row id. It was worse for integer cards: in a generated file of 5 million rows they
+became a numeric field, without a warning.
+
+| Option | Result |
+|---|---|
+| A larger sample of rows | Not built: it only moves the limit |
+| HyperLogLog over all rows | Not built: the row id rules ask whether 95% or 99.9% of the values are distinct, which is within its error |
+| A sample by hash of the value, with each value's rows | Chosen. Unique values give exactly one row each. It estimated 1.41 million for 1.5 million cards |
+
+A sample by value can miss one frequent placeholder, so a column counts as repeating if either sample says so. The rule for shuffled Unix times keeps the sample of rows, since a busy system's seconds all
+repeat. Hashing every cell costs time: 3 million rows of 6 fields took 5.3, 6.5 and 7.0 s against 4.1, 5.4 and 5.9 s, on a busy machine, in the same memory.
+
+The 5 million rows then trained to a second-half loss of 0.0510, where the base rate gives about 0.074. The draft also crossed the card with the amount, which has no effect: the additive model fits rare ids
+too weakly, so their effect shows in their pairs. Without that cross the loss was 0.0508, and the rule was left as it is.
+
+## Room for new ids
+
+With 20 inputs for each sampled value, a model drafted from 8,000 cards had 100,000. After 160,000 more cards most inputs were trained, so unseen cards inherited the scores of compromised ones.
+
+| Option | Result |
+|---|---|
+| Always 2 million inputs | Not built: 0.7 GB on each replica for a table of three columns |
+| Ids on linear inputs, which take a tenth of the memory | Not built: at its rate, an output weight alone moves a logit by about 0.4 in a card's four rows |
+| Extrapolate the arrival of new values | Not built: a shuffled file, or one short period, does not show it |
+| 100 inputs for each category up to 2 million, then 7 | Chosen. 0.27% of the unseen cards score above 0.1 |
+
+It costs memory. For 600,000 of the handbook's payments, a default local cluster takes 2.1 GB instead of 0.9 GB, and starts in 1.3 to 1.5 s instead of 0.7 to 0.8 s. Its loss fell from 0.0117 to 0.0116.
+
+No fixed size suits every growth, so the status reports the share in use. A counter at the gateways would be lost in a restart and wrong after a rollback. Servers instead count the first 4,096 inputs whose
+square sum is above 0, which follows the parameters and is the same in every layout. The limit of 25% is a judgement: with 2% of the cards compromised, 0.5% of new cards then inherit such a score.
+
+## Fractions in a category
+
+A model refuses `1.10` in an undeclared category. A column of numbers alone is numeric, so a category with fractions also has text. If that has a dot between digits, as in `1.2.3` or `V57.1`, dots separate the parts of a code
+and the field is verbatim. Otherwise it is decimal, as before, unless the labels tell two spellings apart.
+
+## Accuracy after these changes
+
+The tables of `docs/accuracy.md` were rebuilt from their packages, with a new shuffle, and trained once with each release's draft. These are second-half losses.
+
+| Table | `e6a0ecc` | New | Drafted from the first half: `e6a0ecc` | New |
+|---|---|---|---|---|
+| churn | 0.2008 | 0.1858 | 0.2083 | 0.1925 |
+| insurance | 0.4382 | 0.4395 | 0.4383 | 0.4399 |
+| vocabulary | 0.5882 | 0.5879 | 0.5891 | 0.5881 |
+| wages | 0.1717 | 0.1717 | 0.1725 | 0.1719 |
+| fertility | 0.6431 | 0.6426 | 0.6431 | 0.6426 |
+| fertility, steps of 4,000 and 40,000 rows | 0.6433, 0.6473 | 0.6425, 0.6462 | | |
+| generated 100 | 0.1245 | 0.1244 | Equal drafts | |
+| generated 20 | 0.2389 | 0.2391 | 0.2397 | 0.2398 |
+| generated 20, steps of 4,000 and 40,000 rows | 0.2445, 0.2484 | 0.2412, 0.2504 | | |
+| The audited sales, a tuning table | 0.0970 | 0.0963 | 0.1022 | 0.0984 |
+
+The nine other tables that were trained gave equal losses. Generated 6 got the same encoding and network, and was not trained. Over all rows, no loss rose by more than 0.2%.
