@@ -68,15 +68,22 @@ void AppendProducerReply(const runtime::ProducerReply& reply, std::string& outpu
     const fmt::format_int digits(value);
     output.append(prefix).append(digits.data(), digits.size());
   };
+  const auto append_ranges = [&](std::string_view key,
+                                 std::span<const wire::SequenceRange> ranges) {
+    output.append(",\"").append(key).append("\":[");
+    for (const wire::SequenceRange& range : ranges) {
+      if (output.back() == '}') output += ',';
+      append_integer(R"({"first":)", range.first());
+      append_integer(R"(,"last":)", range.last());
+      output += '}';
+    }
+    output += ']';
+  };
   append_integer(R"({"version":)", reply.version.value());
-  output += R"(,"ranges":[)";
-  for (const wire::SequenceRange& range : reply.ranges) {
-    if (output.back() == '}') output += ',';
-    append_integer(R"({"first":)", range.first());
-    append_integer(R"(,"last":)", range.last());
-    output += '}';
-  }
-  output += R"(],"rolled_back":)";
+  append_ranges("ranges", reply.ranges);
+  append_ranges("rolled_back_ranges", reply.rolled_back_ranges);
+  append_ranges("possibly_rolled_back_ranges", reply.possibly_rolled_back_ranges);
+  output += R"(,"rolled_back":)";
   AppendJsonString(absl::AsciiStrToLower(wire::ProducerState::RolledBack_Name(reply.rolled_back)),
                    output);
   if (!reply.metadata.empty()) {

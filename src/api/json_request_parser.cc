@@ -116,6 +116,10 @@ class OnDemandParser final : public JsonRequestParser {
     builder_.Reset(/*hashes_field_values=*/true);
     RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
       if (key == "sequence") return ReadInteger(value, key, parameters.sequence.emplace());
+      if (key == "last_sequence")
+        return ReadInteger(value, key, parameters.last_sequence.emplace());
+      if (key == "no_rollback_after")
+        return ReadInteger(value, key, parameters.no_rollback_after.emplace());
       if (key == "labels") {
         std::string& labels = parameters.labels.emplace();
         return ReadArray(value, key, [&](JsonValue& label) { return ReadLabel(label, labels); });
@@ -133,6 +137,10 @@ class OnDemandParser final : public JsonRequestParser {
                      builder_.BuildTrainRequest(std::move(parameters)));
     request.producer_metadata = std::move(producer_metadata);
     if (!file_rows.empty()) {
+      if (request.last_sequence) {
+        return absl::InvalidArgumentError(
+            R"(the request must not have both "last_sequence" and "file_rows")");
+      }
       ASSIGN_OR_RETURN(request.file_rows,
                        ParseFileRows(file_rows, request.sequence, request.labels.size()));
     }

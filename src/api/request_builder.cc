@@ -162,7 +162,8 @@ StatusOr<runtime::ScoreRequest> RequestBuilder::BuildScoreRequest(
 
 StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
     TrainParameters parameters) const {
-  RETURN_IF_ERROR(CheckHasRows());
+  if (!parameters.last_sequence) RETURN_IF_ERROR(CheckHasRows());
+  if (row_count() == 0 && !parameters.labels) parameters.labels.emplace();
   const auto report_missing = [](std::string_view name) {
     return MakeError(StatusCode::kInvalidArgument, R"(the request needs "{}")", name);
   };
@@ -173,6 +174,12 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
   if (*parameters.sequence > runtime::kMaxSequence) {
     return MakeError(StatusCode::kInvalidArgument, "sequence must be at most {}",
                      runtime::kMaxSequence);
+  }
+  if (const uint64_t last_sequence = parameters.last_sequence.value_or(*parameters.sequence);
+      last_sequence < *parameters.sequence || last_sequence > runtime::kMaxSequence) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "last_sequence must be from the sequence {} to {}, but is {}",
+                     *parameters.sequence, runtime::kMaxSequence, last_sequence);
   }
   if (parameters.labels->size() != row_count()) {
     return MakeError(StatusCode::kInvalidArgument, "the request has {} rows but {} labels",
@@ -187,6 +194,8 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
       *std::move(parameters.producer_id), *parameters.sequence,     rows_.Encode(),
       *std::move(parameters.labels),      parameters.return_scores, parameters.only_if_first};
   request.max_step_rows = parameters.max_step_rows.value_or(0);
+  request.last_sequence = parameters.last_sequence;
+  request.no_rollback_after = parameters.no_rollback_after;
   if (!has_raw_inputs_) request.field_value_hash = field_value_hash_;
   return request;
 }

@@ -27,6 +27,8 @@ struct ScoreParameters {
 struct TrainParameters {
   std::optional<std::string> producer_id;
   std::optional<uint64_t> sequence;
+  std::optional<uint64_t> last_sequence;
+  std::optional<uint64_t> no_rollback_after;
   std::optional<std::string> labels;  // One byte, 0 or 1, for each row.
   bool return_scores = false;
   bool only_if_first = false;

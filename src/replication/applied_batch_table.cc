@@ -8,6 +8,16 @@
 #include "runtime/restored_version.h"
 
 namespace neurocut::replication {
+namespace {
+
+// Bounds on the ranges in SequenceHistory. A producer that sends in order has one for each snapshot
+// and up to two for each rollback. Past a bound, a producer forgets its oldest groups.
+constexpr size_t kMaxHistoryRangesPerProducer = 8192;
+constexpr size_t kMaxTotalHistoryRangeCount = 1'000'000;
+// Exempt from the total, and the most that a page holds for a producer.
+constexpr size_t kReservedHistoryRangesPerProducer = 8;
+
+}  // namespace
 
 // NOLINTNEXTLINE(misc-no-recursion): a migrated snapshot needs no migration.
 StatusOr<AppliedBatchTable> AppliedBatchTable::FromSnapshot(
@@ -57,7 +67,7 @@ Status AppliedBatchTable::RestoreProducer(const wire::ProducerState& state) {
   }
   // The newest producer is always resident.
   producer_count_ = std::max(producer_count_, size_t{producer.index()} + 1);
-  resident_range_count_ += producer.range_count();
+  CountRanges(producer, 1);
   has_user_batches_ |= !state.producer_id().starts_with(runtime::kBenchProducerPrefix);
   if (residents_
           .emplace(state.producer_id(), std::make_shared<AppliedProducer>(std::move(producer)))
@@ -137,8 +147,13 @@ AppliedProducer& AppliedBatchTable::MakeResident(const std::string& producer_id)
     producer = std::make_shared<AppliedProducer>(producer_id, producer_count_++);
     has_user_batches_ |= !producer_id.starts_with(runtime::kBenchProducerPrefix);
   }
-  resident_range_count_ += producer->range_count();
+  CountRanges(*producer, 1);
   return *(residents_[producer_id] = std::move(producer));
+}
+
+void AppliedBatchTable::CountRanges(const AppliedProducer& producer, int64_t sign) {
+  resident_range_count_ += sign * producer.range_count();
+  resident_history_range_count_ += sign * producer.history_range_count();
 }
 
 bool AppliedBatchTable::HasProducer(const std::string& producer_id) const {
@@ -148,12 +163,20 @@ bool AppliedBatchTable::HasProducer(const std::string& producer_id) const {
 
 bool AppliedBatchTable::IsApplied(const wire::Batch& batch) const {
   const auto producer = FindProducer(batch.producer_id());
-  return producer != nullptr && producer->HasSequence(batch.sequence());
+  return producer != nullptr && producer->sequences().Overlaps(GetClaimedSequences(batch));
+}
+
+bool AppliedBatchTable::MayBeExpiredResend(const wire::Batch& batch) const {
+  const auto producer = FindProducer(batch.producer_id());
+  return producer != nullptr && producer->sequences().Contains(GetClaimedSequences(batch)) &&
+         !idempotency_records_.IsCompleteFrom(producer->GetMinVersion(batch.sequence()));
 }
 
 const IdempotencyRecord* AppliedBatchTable::FindIdempotencyRecord(const wire::Batch& batch) const {
   const auto producer = FindProducer(batch.producer_id());
-  if (producer == nullptr || !producer->HasSequence(batch.sequence())) return nullptr;
+  if (producer == nullptr || !producer->sequences().Overlaps(GetClaimedSequences(batch))) {
+    return nullptr;
+  }
   return idempotency_records_.FindRecord(producer->index(), batch.sequence());
 }
 
@@ -172,8 +195,9 @@ std::optional<AppliedBatchTable::AppliedContent> AppliedBatchTable::FindAppliedC
 wire::ProducerState AppliedBatchTable::GetProducer(const std::string& producer_id) const {
   wire::ProducerState state;
   state.set_producer_id(producer_id);
-  if (const auto producer = FindProducer(producer_id)) producer->FillState(state);
-  state.set_rolled_back(rollback_history_.ClassifyProducer(state));
+  if (const auto producer = FindProducer(producer_id)) {
+    producer->FillQueryReply(rollback_history_, state);
+  }
   return state;
 }
 
@@ -198,7 +222,7 @@ AppliedBatchTable::BatchEffect AppliedBatchTable::PredictEffect(const wire::Batc
   if (producer == nullptr) return {};
   return {.range_count = producer->range_count(),
           .is_resident = residents_.contains(batch.producer_id()),
-          .adds_range = producer->OpensRange(batch.sequence())};
+          .adds_range = !producer->sequences().OverlapsOrAdjoins(GetClaimedSequences(batch))};
 }
 
 void AppliedBatchTable::ApplyRecord(const wire::Record& record,
@@ -213,42 +237,67 @@ void AppliedBatchTable::ApplyRecord(const wire::Record& record,
     rollback_history_.AddRollback(record.version(), *restored_version);
   }
   const auto elapsed_seconds = static_cast<uint32_t>(record.elapsed_ms() / 1000);
+  std::optional<RollbackBoundaries> known_boundaries;
+  if (record.has_rollback_candidates()) {
+    known_boundaries.emplace(record, admin_state_, rollback_history_);
+  }
+  const RollbackBoundaries* boundaries = known_boundaries ? &*known_boundaries : nullptr;
   for (int segment_index = 0; segment_index < record.segments_size(); ++segment_index) {
     const auto& batches = segments[segment_index]->batches();
     for (const uint32_t position :
          runtime::ListAppliedPositions(record.segments(segment_index), batches.size())) {
-      const wire::Batch& batch = batches[position];
-      AppliedProducer& producer = MakeResident(batch.producer_id());
-      resident_range_count_ -= producer.range_count();
-      producer.AddBatch(batch, record.version(), rollback_history_.GetLastRollbackVersion());
-      resident_range_count_ += producer.range_count();
-      idempotency_records_.AddRecord({batch.sequence(), batch.content_hash(), record.version(),
-                                      producer.index(), elapsed_seconds});
-      AddLearnedRows(batch);
-      // Stored snapshots have these producers, and so the indices of all later ones depend on them.
-      for (const wire::Anchor& anchor : batch.format_4_anchors()) {
-        wire::Batch first_batch;
-        first_batch.set_producer_metadata(anchor.producer_metadata());
-        MakeResident(anchor.producer_id())
-            .AddBatch(first_batch, record.version(), rollback_history_.GetLastRollbackVersion());
-        ++resident_range_count_;
-      }
+      AddBatch(batches[position], boundaries, elapsed_seconds);
     }
   }
-  for (const wire::Batch& batch : record.omitted_batches()) {
-    if (!IsApplied(batch)) continue;
-    AppliedProducer& producer = MakeResident(batch.producer_id());
-    resident_range_count_ -= producer.range_count();
-    producer.RemoveSequence(batch.sequence());
-    resident_range_count_ += producer.range_count();
-  }
+  for (const wire::Batch& batch : record.omitted_batches()) OmitBatch(batch, elapsed_seconds);
   idempotency_records_.ExpireRecords(elapsed_seconds);
   // One page for each record bounds the pause.
-  if (producer_count_ >= (CountProducerPages() + 2) * kProducersPerPage) ArchiveProducers();
+  if (producer_count_ >= (CountProducerPages() + 2) * kProducersPerPage)
+    ArchiveProducers(boundaries);
+}
+
+void AppliedBatchTable::AddBatch(const wire::Batch& batch, const RollbackBoundaries* boundaries,
+                                 uint32_t elapsed_seconds) {
+  const uint64_t last_rollback_version = rollback_history_.GetLastRollbackVersion();
+  AppliedProducer& producer = MakeResident(batch.producer_id());
+  CountRanges(producer, -1);
+  producer.AddBatch(batch, version_.value(), last_rollback_version, boundaries);
+  const size_t free_range_count =
+      kMaxTotalHistoryRangeCount -
+      std::min(resident_history_range_count_, kMaxTotalHistoryRangeCount);
+  producer.LimitHistory(
+      std::clamp(free_range_count, kReservedHistoryRangesPerProducer, kMaxHistoryRangesPerProducer),
+      rollback_history_);
+  CountRanges(producer, 1);
+  idempotency_records_.AddRecord({batch.sequence(), batch.content_hash(), version_.value(),
+                                  producer.index(), elapsed_seconds});
+  AddLearnedRows(batch);
+  // Stored snapshots have these producers, and so the indices of all later ones depend on them.
+  for (const wire::Anchor& anchor : batch.format_4_anchors()) {
+    wire::Batch first_batch;
+    first_batch.set_producer_metadata(anchor.producer_metadata());
+    MakeResident(anchor.producer_id())
+        .AddBatch(first_batch, version_.value(), last_rollback_version, /*boundaries=*/nullptr);
+    ++resident_range_count_;
+  }
+}
+
+void AppliedBatchTable::OmitBatch(const wire::Batch& batch, uint32_t elapsed_seconds) {
+  if (!IsApplied(batch)) return;
+  AppliedProducer& producer = MakeResident(batch.producer_id());
+  CountRanges(producer, -1);
+  producer.RemoveSequences(GetClaimedSequences(batch));
+  CountRanges(producer, 1);
+  // A range with another first sequence may apply these sequences again. This record hides the
+  // omitted batch's, which would then acknowledge its resend.
+  if (!batch.has_last_sequence()) return;
+  idempotency_records_.AddRecord(
+      {batch.sequence(), /*content_hash=*/0, version_.value(), producer.index(), elapsed_seconds});
 }
 
 void AppliedBatchTable::AddLearnedRows(const wire::Batch& batch) {
   constexpr size_t kMaxDroppedPageCount = 32;
+  if (batch.has_last_sequence() && batch.row_count() == 0 && batch.labels().empty()) return;
   if (!batch.has_file_rows())
     return learned_rows_.AddStreamBatch(version_.value(), rollback_history_);
   if (auto page = learned_rows_.AddFileBatch(batch, version_.value(), rollback_history_)) {
@@ -262,24 +311,30 @@ void AppliedBatchTable::AddLearnedRows(const wire::Batch& batch) {
   }
 }
 
-void AppliedBatchTable::ArchiveProducers() {
+void AppliedBatchTable::ArchiveProducers(const RollbackBoundaries* boundaries) {
   std::vector<ArchivedProducer> archived;
   archived.reserve(kProducersPerPage);
   wire::ProducerState state;
   for (auto entry = residents_.begin(); entry != residents_.end();) {
-    const AppliedProducer& producer = *entry->second;
-    if (producer.index() / kProducersPerPage != CountProducerPages() ||
-        producer.range_count() != 1) {
+    const AppliedProducer& resident = *entry->second;
+    if (resident.index() / kProducersPerPage != CountProducerPages() ||
+        resident.range_count() != 1) {
       ++entry;
       continue;
     }
+    AppliedProducer producer = resident;
+    if (boundaries != nullptr) producer.CompactHistory(*boundaries);
+    if (producer.history_range_count() > kReservedHistoryRangesPerProducer) {
+      ++entry;
+      continue;
+    }
+    CountRanges(resident, -1);
     state.Clear();
     producer.FillState(state);
     state.clear_producer_id();
     archived.push_back({HashBytes128(entry->first), state.SerializeAsString()});
     entry = residents_.erase(entry);
   }
-  resident_range_count_ -= archived.size();
   pages_.push_back(std::make_shared<const AppliedBatchTablePage>(std::move(archived)));
 }
 

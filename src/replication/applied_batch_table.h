@@ -33,8 +33,9 @@ namespace neurocut::replication {
 // Those of each producer's last batch are kept for ever.
 //
 // A producer is resident or archived. Page n takes those of the n-th kProducersPerPage producers
-// that have one range, once as many newer ones exist. Another batch makes an archived producer
-// resident for good, so no producer is in two pages. Snapshots hold only the hashes of the pages.
+// that have one range and a short history, once as many newer ones exist. Another batch makes an
+// archived producer resident for good, so no producer is in two pages. Snapshots hold only the
+// hashes of the pages.
 //
 // The batches of files fill pages of their own; see LearnedRows.
 //
@@ -84,7 +85,10 @@ class AppliedBatchTable {
   const AppliedBatchTablePage* FindPage(uint64_t hash) const;
 
   bool HasProducer(const std::string& producer_id) const;
+  // Whether any sequence that `batch` claims is applied.
   bool IsApplied(const wire::Batch& batch) const;
+  // For an applied batch without FindAppliedContent: false if it only overlaps other batches.
+  bool MayBeExpiredResend(const wire::Batch& batch) const;
   // Returns nullptr if the batch is not applied or its idempotency record has expired.
   const IdempotencyRecord* FindIdempotencyRecord(const wire::Batch& batch) const;
   // What was applied under the id of `batch`, from its idempotency record or its producer's last
@@ -103,7 +107,13 @@ class AppliedBatchTable {
   // Returns the resident producer, which the record of version_ may modify.
   AppliedProducer& MakeResident(const std::string& producer_id);
   Status RestoreProducer(const wire::ProducerState& state);
-  void ArchiveProducers();
+  // `boundaries` is as in AppliedProducer::AddBatch.
+  void AddBatch(const wire::Batch& batch, const RollbackBoundaries* boundaries,
+                uint32_t elapsed_seconds);
+  void OmitBatch(const wire::Batch& batch, uint32_t elapsed_seconds);
+  // Adds the ranges of a resident producer to the totals, or with a `sign` of -1 removes them.
+  void CountRanges(const AppliedProducer& producer, int64_t sign);
+  void ArchiveProducers(const RollbackBoundaries* boundaries);
   Status RestoreLearnedRows(const wire::AppliedBatchTableSnapshot& snapshot,
                             LearnedRowLimits limits);
   void AddLearnedRows(const wire::Batch& batch);
@@ -114,6 +124,7 @@ class AppliedBatchTable {
   // By id. Captured snapshots share the producers, so a record modifies only its own copies.
   absl::btree_map<std::string, std::shared_ptr<AppliedProducer>> residents_;
   size_t resident_range_count_ = 0;
+  size_t resident_history_range_count_ = 0;
   std::vector<std::shared_ptr<const AppliedBatchTablePage>> pages_;
   std::deque<std::shared_ptr<const AppliedBatchTablePage>> dropped_pages_;  // The newest.
   size_t dropped_page_count_ = 0;

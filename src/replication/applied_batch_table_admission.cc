@@ -5,6 +5,13 @@ namespace neurocut::replication {
 StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) {
   AppliedBatchTable::BatchEffect effect = applied_batch_table_.PredictEffect(batch);
   RETURN_IF_ERROR(CheckLimits(batch, effect, {}));
+  if (const uint64_t version = applied_batch_table_.rollback_history().GetLastRollbackVersion();
+      batch.has_no_rollback_after() && version > batch.no_rollback_after()) {
+    return MakeError(StatusCode::kAlreadyExists,
+                     "no_rollback_after is {}, but version {} is a rollback, so nothing was "
+                     "applied; query the producer again",
+                     batch.no_rollback_after(), version);
+  }
   if (batch.has_file_rows()) {
     RETURN_IF_ERROR(applied_batch_table_.learned_rows().CheckSearchIsCurrent(
         batch.file_rows(), applied_batch_table_.rollback_history()));
@@ -12,9 +19,9 @@ StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) 
   }
   // A batch that is adjacent to an admitted one still counts as a range, because the step may
   // reject that one.
-  if (const auto found = max_range_counts_.find(batch.producer_id());
-      found != max_range_counts_.end()) {
-    effect.range_count = found->second;
+  if (const auto found = producers_.find(batch.producer_id()); found != producers_.end()) {
+    if (found->second.sequences.Overlaps(GetClaimedSequences(batch))) return false;
+    effect.range_count = found->second.max_range_count;
     effect.is_resident = true;
   }
   if (!CheckLimits(batch, effect, growth_).ok()) return false;
@@ -25,7 +32,9 @@ StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) 
   }
   const size_t added_range_count = effect.adds_range ? 1 : 0;
   growth_.resident_range_count += added_range_count;
-  max_range_counts_[batch.producer_id()] = effect.range_count + added_range_count;
+  AdmittedProducer& producer = producers_[batch.producer_id()];
+  producer.max_range_count = effect.range_count + added_range_count;
+  producer.sequences.AddRange(GetClaimedSequences(batch));
   if (batch.has_file_rows()) file_rows_.AddBatch(batch);
   return true;
 }

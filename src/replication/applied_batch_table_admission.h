@@ -23,7 +23,7 @@ inline constexpr size_t kReservedNewProducerCount = size_t{2} * kProducersPerPag
 inline constexpr size_t kReservedRangesPerProducer = 64;
 
 // Selects the batches of one step so that the applied batch table stays within its limits,
-// whichever of them the step applies, and so that no row of a file is applied twice.
+// whichever of them the step applies, and so that no sequence or row of a file is applied twice.
 class AppliedBatchTableAdmission {
  public:
   // `applied_batch_table` must outlive this object, and must not change meanwhile.
@@ -31,8 +31,9 @@ class AppliedBatchTableAdmission {
       : applied_batch_table_(applied_batch_table) {}
 
   // `batch` must not be applied. Fails with kOutOfRange if it alone would exceed a limit, and with
-  // kAlreadyExists as LearnedRows::CheckSearchIsCurrent does. Returns false if that could
-  // happen together with those admitted before; it must then wait for a later step.
+  // kAlreadyExists as LearnedRows::CheckSearchIsCurrent does, or for its no_rollback_after. Returns
+  // false if that could happen together with those admitted before, or if it overlaps one of them;
+  // it must then wait for a later step.
   StatusOr<bool> AdmitBatch(const wire::Batch& batch);
 
  private:
@@ -43,12 +44,17 @@ class AppliedBatchTableAdmission {
     size_t resident_range_count = 0;
   };
 
+  struct AdmittedProducer {
+    size_t max_range_count = 0;
+    SequenceSet sequences;
+  };
+
   Status CheckLimits(const wire::Batch& batch, AppliedBatchTable::BatchEffect effect,
                      Growth growth) const;
 
   const AppliedBatchTable& applied_batch_table_;
   Growth growth_;
-  absl::flat_hash_map<std::string, size_t> max_range_counts_;  // By producer id.
+  absl::flat_hash_map<std::string, AdmittedProducer> producers_;  // By id.
   AdmittedFileRows file_rows_;
 };
 

@@ -8,25 +8,18 @@ namespace {
 // Beyond it, the two oldest spans merge into an inexact one.
 constexpr size_t kMaxSpanCount = 16;
 
-// The first range that contains `sequence`, is adjacent to it or comes after it.
-auto FindNearestRange(auto& ranges, uint64_t sequence) {
-  return std::ranges::lower_bound(ranges, sequence, {},
-                                  [](const auto& range) { return range.last + 1; });
-}
-
 }  // namespace
 
 StatusOr<AppliedProducer> AppliedProducer::FromState(const wire::ProducerState& state) {
   AppliedProducer producer(state.producer_id(), state.index());
   producer.metadata_ = state.metadata();
   for (const wire::SequenceRange& range : state.ranges()) {
-    if (range.first() > range.last() ||
-        (!producer.ranges_.empty() && range.first() <= producer.ranges_.back().last + 1)) {
+    if (!producer.sequences_.AppendRange({range.first(), range.last()})) {
       return absl::DataLossError(
           "a snapshot of the applied batches has sequence ranges out of order");
     }
-    producer.ranges_.push_back({range.first(), range.last()});
   }
+  ASSIGN_OR_RETURN(producer.history_, SequenceHistory::FromState(state));
   for (int index = 0; index + 1 < state.version_bounds_size(); index += 2) {
     producer.spans_.push_back({state.version_bounds(index), state.version_bounds(index + 1)});
   }
@@ -41,12 +34,9 @@ void AppliedProducer::FillState(wire::ProducerState& state) const {
   state.set_producer_id(id_);
   state.set_index(index_);
   if (!metadata_.empty()) state.set_metadata(metadata_);
-  for (const Range& range : ranges_) {
-    wire::SequenceRange& output = *state.add_ranges();
-    output.set_first(range.first);
-    output.set_last(range.last);
-  }
-  for (const Range& span : spans_) {
+  AppendRangeMessages(sequences_, *state.mutable_ranges());
+  history_.FillState(state);
+  for (const Interval& span : spans_) {
     state.add_version_bounds(span.first);
     state.add_version_bounds(span.last);
   }
@@ -56,56 +46,102 @@ void AppliedProducer::FillState(wire::ProducerState& state) const {
   state.set_last_content_hash(last_batch_->content_hash);
 }
 
-bool AppliedProducer::HasSequence(uint64_t sequence) const {
-  const auto* range = std::ranges::lower_bound(ranges_, sequence, {}, &Range::last);
-  return range != ranges_.end() && range->first <= sequence;
+void AppliedProducer::FillQueryReply(const RollbackHistory& rollbacks,
+                                     wire::ProducerState& state) const {
+  FillState(state);
+  state.clear_sequence_groups();
+  const wire::ProducerState::RolledBack span_class = rollbacks.ClassifyProducer(state);
+  std::vector<SequenceRange> grouped;
+  std::vector<SequenceRange> undone;
+  std::vector<SequenceRange> possibly_undone;
+  const auto append_ranges = [](const SequenceSet& set, std::vector<SequenceRange>& ranges) {
+    ranges.insert(ranges.end(), set.ranges().begin(), set.ranges().end());
+  };
+  for (const auto& [versions, sequences] : history_.groups()) {
+    state.add_version_bounds(versions.first);
+    state.add_version_bounds(versions.last);
+    if (span_class != wire::ProducerState::NONE) append_ranges(sequences, grouped);
+    if (const uint64_t count = rollbacks.CountUndoneVersions(versions); count != 0) {
+      append_ranges(sequences, count > versions.last - versions.first ? undone : possibly_undone);
+    }
+  }
+  if (span_class != wire::ProducerState::NONE) {
+    append_ranges(sequences_.ComputeDifference(SequenceSet::FromRanges(std::move(grouped))),
+                  span_class == wire::ProducerState::ALL ? undone : possibly_undone);
+  }
+  state.set_rolled_back(rollbacks.ClassifyProducer(state));
+  AppendRangeMessages(SequenceSet::FromRanges(std::move(undone)),
+                      *state.mutable_rolled_back_ranges());
+  AppendRangeMessages(SequenceSet::FromRanges(std::move(possibly_undone)),
+                      *state.mutable_possibly_rolled_back_ranges());
 }
 
-bool AppliedProducer::OpensRange(uint64_t sequence) const {
-  const auto* range = FindNearestRange(ranges_, sequence);
-  return range == ranges_.end() || range->first > sequence + 1;
+uint64_t AppliedProducer::GetLastVersion() const {
+  if (!history_.groups().empty()) return history_.groups().back().versions.last;
+  return spans_.empty() ? 0 : spans_.back().last;
+}
+
+uint64_t AppliedProducer::GetMinVersion(uint64_t sequence) const {
+  if (const auto* group = history_.FindGroup(sequence)) return group->versions.first;
+  return spans_.empty() || is_first_span_inexact_ ? 0 : spans_.front().first;
 }
 
 void AppliedProducer::AddBatch(const wire::Batch& batch, uint64_t version,
-                               uint64_t last_rollback_version) {
-  if (ranges_.empty()) metadata_ = batch.producer_metadata();
-  if (!last_batch_ || version > GetLastVersion() || batch.sequence() > last_batch_->sequence) {
+                               uint64_t last_rollback_version,
+                               const RollbackBoundaries* boundaries) {
+  if (sequences_.empty()) metadata_ = batch.producer_metadata();
+  const bool is_new_version = version > GetLastVersion();
+  if (!last_batch_ || is_new_version || batch.sequence() > last_batch_->sequence) {
     last_batch_ = {batch.sequence(), batch.content_hash()};
   }
-  AddSequences({batch.sequence(), std::max(batch.sequence(), batch.file_rows().last_sequence())});
-  AddVersion(version, last_rollback_version);
+  const SequenceRange sequences{batch.sequence(), std::max({batch.sequence(), batch.last_sequence(),
+                                                            batch.file_rows().last_sequence()})};
+  if (history_.groups().empty() && (boundaries == nullptr || spans_.empty() || !is_new_version)) {
+    AddSpanVersions({version, version}, last_rollback_version);
+  } else {
+    if (is_new_version && boundaries != nullptr) CompactHistory(*boundaries);
+    // The sequences that a batch of a file skips may be applied already.
+    const SequenceSet added = SequenceSet(sequences).ComputeDifference(sequences_);
+    for (const SequenceRange range : added.ranges()) history_.AddSequences(range, version);
+  }
+  sequences_.AddRange(sequences);
 }
 
-void AppliedProducer::AddSequences(Range sequences) {
-  auto* range = FindNearestRange(ranges_, sequences.first);
-  auto* end = range;
-  for (; end != ranges_.end() && end->first <= sequences.last + 1; ++end) {
-    sequences = {std::min(sequences.first, end->first), std::max(sequences.last, end->last)};
+void AppliedProducer::RemoveSequences(SequenceRange sequences) {
+  sequences_ = sequences_.ComputeDifference(SequenceSet(sequences));
+  history_.RemoveSequences(sequences);
+  if (last_batch_ && !sequences_.Contains({last_batch_->sequence, last_batch_->sequence})) {
+    last_batch_.reset();
   }
-  if (range == end) {
-    ranges_.insert(range, sequences);
+  if (sequences_.empty()) *this = AppliedProducer(id_, index_);
+}
+
+void AppliedProducer::CompactHistory(const RollbackBoundaries& boundaries) {
+  history_.MergeGroups(boundaries);
+  if (history_.groups().empty() || spans_.empty()) return;
+  const uint64_t last_version = history_.groups().front().versions.last;
+  if (boundaries.Separates(spans_.front().first, last_version)) return;
+  spans_.back().last = last_version;
+  history_.RemoveFirstGroups(1);
+}
+
+void AppliedProducer::LimitHistory(size_t max_range_count, const RollbackHistory& rollbacks) {
+  size_t group_count = 0;
+  for (size_t range_count = history_.range_count(); range_count > max_range_count; ++group_count) {
+    const SequenceHistory::Group& group = history_.groups()[group_count];
+    AddSpanVersions(group.versions, rollbacks.GetLastRollbackVersionBefore(group.versions.first));
+    range_count -= group.sequences.range_count();
+  }
+  if (group_count != 0) history_.RemoveFirstGroups(group_count);
+}
+
+void AppliedProducer::AddSpanVersions(Interval versions, uint64_t last_rollback_version) {
+  if (!spans_.empty() && spans_.back().last > last_rollback_version &&
+      !(is_first_span_inexact_ && spans_.size() == 1)) {
+    spans_.back().last = versions.last;
     return;
   }
-  *range = sequences;
-  ranges_.erase(range + 1, end);
-}
-
-void AppliedProducer::RemoveSequence(uint64_t sequence) {
-  auto* range = std::ranges::lower_bound(ranges_, sequence, {}, &Range::last);
-  const Range removed = *range;
-  range = ranges_.erase(range);
-  if (sequence < removed.last) range = ranges_.insert(range, {sequence + 1, removed.last});
-  if (sequence > removed.first) ranges_.insert(range, {removed.first, sequence - 1});
-  if (last_batch_ && last_batch_->sequence == sequence) last_batch_.reset();
-  if (ranges_.empty()) *this = AppliedProducer(id_, index_);
-}
-
-void AppliedProducer::AddVersion(uint64_t version, uint64_t last_rollback_version) {
-  if (GetLastVersion() > last_rollback_version && !(is_first_span_inexact_ && spans_.size() == 1)) {
-    spans_.back().last = version;
-    return;
-  }
-  spans_.push_back({version, version});
+  spans_.push_back(versions);
   if (spans_.size() <= kMaxSpanCount) return;
   spans_[1].first = spans_[0].first;
   spans_.erase(spans_.begin());

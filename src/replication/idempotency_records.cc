@@ -49,6 +49,12 @@ const IdempotencyRecord* IdempotencyRecords::FindRecord(uint32_t producer_index,
   return number == numbers_.end() ? nullptr : &queue_[number->second - expired_count_];
 }
 
+bool IdempotencyRecords::IsCompleteFrom(uint64_t version) const {
+  // Expiry may have removed a part of the oldest version's records.
+  return queue_.size() != 0 &&
+         version >= queue_[0].version + (queue_.size() < kMinIdempotencyRecordCount ? 0 : 1);
+}
+
 void IdempotencyRecords::AddRecord(const IdempotencyRecord& record) {
   numbers_[{record.producer_index, record.sequence}] = expired_count_ + queue_.size();
   queue_.PushBack(record);

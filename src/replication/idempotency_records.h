@@ -51,6 +51,8 @@ class IdempotencyRecords {
   const IdempotencyRecordQueue& queue() const { return queue_; }
   // Returns nullptr if there is none. The next change invalidates the result.
   const IdempotencyRecord* FindRecord(uint32_t producer_index, uint64_t sequence) const;
+  // Whether every batch of `version` or a later one has its record.
+  bool IsCompleteFrom(uint64_t version) const;
 
   // It takes precedence over an older record of the same batch id.
   void AddRecord(const IdempotencyRecord& record);

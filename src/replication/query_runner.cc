@@ -62,13 +62,13 @@ void QueryRunner::EnqueueProducerQuery(wire::ProducerQuery request,
     if (!answer || !version) {
       return on_reply(absl::UnavailableError("no majority of controllers answered in time"));
     }
-    const auto& ranges = answer->producer().ranges();
-    on_reply(runtime::ProducerReply{Version(answer->applied_batch_table_version()),
-                                    {ranges.begin(), ranges.end()},
-                                    answer->producer().metadata(),
-                                    answer->producer().rolled_back(),
-                                    std::move(*answer->mutable_learned_rows()),
-                                    {answer->lineage().begin(), answer->lineage().end()}});
+    const wire::ProducerState& producer = answer->producer();
+    const auto copy = [](const auto& field) { return std::vector(field.begin(), field.end()); };
+    on_reply(runtime::ProducerReply{
+        Version(answer->applied_batch_table_version()), copy(producer.ranges()),
+        producer.metadata(), producer.rolled_back(), std::move(*answer->mutable_learned_rows()),
+        copy(answer->lineage()), copy(producer.rolled_back_ranges()),
+        copy(producer.possibly_rolled_back_ranges())});
   };
   StartQueuedQueries();
 }

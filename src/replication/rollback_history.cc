@@ -14,6 +14,13 @@ uint64_t RollbackHistory::GetLastRollbackVersion() const {
   return message_.rollbacks().empty() ? 0 : message_.rollbacks().rbegin()->version();
 }
 
+uint64_t RollbackHistory::GetLastRollbackVersionBefore(uint64_t version) const {
+  const auto& rollbacks = message_.rollbacks();
+  const auto later =
+      std::ranges::lower_bound(rollbacks, version, {}, &wire::RollbackHistory::Rollback::version);
+  return later == rollbacks.begin() ? 0 : std::prev(later)->version();
+}
+
 void RollbackHistory::AddRollback(uint64_t version, uint64_t restored_version) {
   wire::RollbackHistory::Rollback& rollback = *message_.add_rollbacks();
   rollback.set_version(version);

@@ -21,6 +21,7 @@ class RollbackHistory {
   const wire::RollbackHistory& message() const { return message_; }
   // 0 if there is none.
   uint64_t GetLastRollbackVersion() const;
+  uint64_t GetLastRollbackVersionBefore(uint64_t version) const;
   bool IsUndone(uint64_t version) const;
   // How many of the versions in `interval` are undone.
   uint64_t CountUndoneVersions(Interval interval) const;

@@ -25,7 +25,8 @@ Status MakeUnknownOutcome(std::string_view cause) {
 }
 
 // For an id that is applied, or an only_if_first batch that is not the first.
-Status MakeConflict(const wire::Outcome& outcome, uint64_t sequence) {
+Status MakeConflict(const wire::Outcome& outcome, const wire::Batch& batch) {
+  const uint64_t sequence = batch.sequence();
   if (outcome.kind() == wire::Outcome::CONTENT_UNKNOWN && outcome.applied_version() != 0) {
     return AttachErrorName(
         MakeError(StatusCode::kAlreadyExists,
@@ -39,8 +40,11 @@ Status MakeConflict(const wire::Outcome& outcome, uint64_t sequence) {
     return AttachErrorName(
         MakeError(StatusCode::kAlreadyExists,
                   "sequence {} of this producer_id was applied too long ago to compare its "
-                  "content; if these rows are new, send them with an unused sequence",
-                  sequence),
+                  "content; {}",
+                  sequence,
+                  batch.has_last_sequence()
+                      ? "query the producer, and continue after its applied sequences"
+                      : "if these rows are new, send them with an unused sequence"),
         kBatchContentUnknown);
   }
   if (outcome.kind() == wire::Outcome::ROLLED_BACK) {
@@ -123,7 +127,10 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   wire::Batch& batch = entry.batch;
   entry.byte_count = byte_count;
   byte_count_ += byte_count;
-  const uint64_t encoded_hash = HashBytes(request.rows, HashBytes(request.labels));
+  uint64_t encoded_hash = HashBytes(request.rows, HashBytes(request.labels));
+  if (request.last_sequence > request.sequence) {
+    encoded_hash = HashBytes(ViewBytes(std::array{*request.last_sequence}), encoded_hash);
+  }
   entry.submission.set_encoded_content_hash(encoded_hash);
   batch.set_content_hash(
       request.field_value_hash
@@ -131,6 +138,8 @@ void BatchForwarder::Train(runtime::TrainRequest request,
           : encoded_hash);
   batch.set_producer_id(std::move(request.producer_id));
   batch.set_sequence(request.sequence);
+  if (request.last_sequence) batch.set_last_sequence(*request.last_sequence);
+  if (request.no_rollback_after) batch.set_no_rollback_after(*request.no_rollback_after);
   batch.set_only_if_first(request.only_if_first);
   batch.set_producer_metadata(std::move(request.producer_metadata));
   if (request.file_rows) *batch.mutable_file_rows() = *std::move(request.file_rows);
@@ -281,7 +290,7 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
       if (!is_only_submission) return Answer(found, MakeUnknownOutcome("the coordinator changed"));
       [[fallthrough]];
     case wire::Outcome::CONFLICT:
-      return Answer(found, MakeConflict(outcome, request.batch.sequence()));
+      return Answer(found, MakeConflict(outcome, request.batch));
     case wire::Outcome::LIMIT_EXCEEDED:
     case wire::Outcome::SEARCH_OUTDATED:
     case wire::Outcome::OVERLOADED:

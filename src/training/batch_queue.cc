@@ -64,11 +64,13 @@ class FirstBatchIsolation {
   absl::flat_hash_map<std::string, bool> has_first_batch_;  // By producer.
 };
 
-std::pair<bool, uint64_t> GetConditions(const wire::Batch& batch) {
-  return {batch.only_if_first(), batch.file_rows().run()};
-}
-
 }  // namespace
+
+BatchQueue::Conditions::Conditions(const wire::Batch& batch)
+    : only_if_first(batch.only_if_first()), file_run(batch.file_rows().run()) {
+  if (batch.has_last_sequence()) last_sequence = batch.last_sequence();
+  if (batch.has_no_rollback_after()) no_rollback_after = batch.no_rollback_after();
+}
 
 wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
                                       wire::Outcome::Kind kind) {
@@ -81,7 +83,7 @@ wire::Outcome& BatchQueue::AddOutcome(Answers& answers, const Waiter& waiter,
 
 void BatchQueue::AddRefusal(Answers& answers, const Waiter& waiter, const wire::Batch& batch,
                             wire::Outcome::Kind kind, std::string_view reason) {
-  if (waiter.content_hash == batch.content_hash() && waiter.conditions == GetConditions(batch)) {
+  if (waiter.content_hash == batch.content_hash() && waiter.conditions == Conditions(batch)) {
     AddOutcome(answers, waiter, kind).mutable_message()->assign(reason);
   } else {
     AddOutcome(answers, waiter, wire::Outcome::OVERLOADED)
@@ -105,9 +107,11 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
                         batch.content_hash(),
                         submission.encoded_content_hash(),
                         submission.returns_logits(),
-                        GetConditions(batch)};
+                        Conditions(batch)};
     BatchKey key(batch.producer_id(), batch.sequence());
-    const uint64_t size = estimator_.EstimateSize(batch.row_count(), batch.row_byte_count());
+    // A batch without rows also counts, so that the backlog bounds their number.
+    const uint64_t size =
+        estimator_.EstimateSize(std::max(batch.row_count(), 1U), batch.row_byte_count());
     if (const auto found = waiters_.find(key); found != waiters_.end()) {
       std::vector<Waiter>& waiters = found->second;
       if (const auto same = std::ranges::find(waiters, waiter.request_id, &Waiter::request_id);
@@ -199,7 +203,19 @@ bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
     return true;
   }
   const auto applied = applied_batch_table_.FindAppliedContent(batch);
+  const replication::SequenceRange claimed = replication::GetClaimedSequences(batch);
+  const bool is_overlap = !applied && !applied_batch_table_.MayBeExpiredResend(batch);
   for (const Waiter& waiter : waiters) {
+    ++unassigned_answer_count_;
+    // The table's answer does not hold for a waiter with another range, which gets OVERLOADED.
+    if (is_overlap || waiter.conditions.last_sequence.value_or(claimed.first) != claimed.last) {
+      AddRefusal(unassigned_answers_, waiter, batch, wire::Outcome::CONFLICT,
+                 fmt::format("another batch of this producer_id has applied some of the sequences "
+                             "{} to {}, so nothing of this one was applied; query the producer, "
+                             "and continue after its applied sequences",
+                             claimed.first, claimed.last));
+      continue;
+    }
     wire::Outcome& outcome =
         AddOutcome(unassigned_answers_, waiter, wire::Outcome::CONTENT_UNKNOWN);
     if (applied) {
@@ -211,7 +227,6 @@ bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
         outcome.set_kind(wire::Outcome::DUPLICATE);
       }
     }
-    ++unassigned_answer_count_;
   }
   return true;
 }

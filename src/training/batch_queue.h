@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -20,8 +21,9 @@
 
 namespace neurocut::training {
 
-// The coordinator's batches, from submission to answer. Each id is in at most one step at a time
-// and never in a step once it is applied, which makes batches exactly-once.
+// The coordinator's batches, from submission to answer. Each sequence of a producer is in at most
+// one batch of one step at a time, and never in a step once it is applied, which makes batches
+// exactly-once.
 //
 // An answer that carries a version is released only with a later commit, once that is published. A
 // deposed coordinator therefore never answers with a version that clients have already passed.
@@ -77,13 +79,23 @@ class BatchQueue {
 
  private:
   using BatchKey = std::pair<std::string, uint64_t>;
+  // What decides a batch's outcome besides its id and content.
+  struct Conditions {
+    explicit Conditions(const wire::Batch& batch);
+    bool operator==(const Conditions&) const = default;
+
+    bool only_if_first;
+    uint64_t file_run;
+    std::optional<uint64_t> last_sequence;
+    std::optional<uint64_t> no_rollback_after;
+  };
   struct Waiter {
     NodeId gateway;
     uint64_t request_id = 0;
     uint64_t content_hash = 0;
     uint64_t encoded_content_hash = 0;
     bool returns_logits = false;
-    std::pair<bool, uint64_t> conditions;  // Its only_if_first and FileRows::run.
+    Conditions conditions;
     uint32_t repeat_count = 0;
   };
   // All batches of the producer are refused, because each bisection costs several attempts.

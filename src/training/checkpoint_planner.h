@@ -38,6 +38,8 @@ class CheckpointPlanner {
   bool IsWriter(NodeId server) const;
   // `desired_state` gets no target if `is_recovering`.
   void FillDesiredState(NodeId server, bool is_recovering, wire::DesiredState& desired_state) const;
+  // Of the newest checkpoint that has been started, or 0.
+  uint64_t GetTargetVersion() const { return target_ ? target_->version() : 0; }
   bool has_uncommitted_checkpoint() const { return is_target_complete_ && !is_target_committed_; }
   // Enters a checkpoint that has become complete, which lets controllers and servers trim.
   void FillRecord(wire::Record& record);

@@ -77,6 +77,9 @@ void Committer::Commit(wire::Record record, const AttemptDriver* attempt) {
   record.set_view(
       (has_new_state ? parts_.replicas.GetNextView() : parts_.replicas.GetScoringView()).bytes());
   record.clear_format_1_roster();
+  wire::RollbackCandidates& candidates = *record.mutable_rollback_candidates();
+  candidates.set_initial_version(parts_.initial_version.value());
+  candidates.set_checkpoint_target_version(parts_.checkpoints.GetTargetVersion());
   record.set_step_row_limit(parts_.sizer.capacity());
   record.set_is_log_full(parts_.peers.GetMajorityLogSpace() != wire::Heartbeat::SUFFICIENT);
   record.set_elapsed_ms(initial_elapsed_ms_ + (parts_.environment.GetTime() - start_time_) / 1ms);

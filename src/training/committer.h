@@ -27,6 +27,7 @@ class Committer {
     BatchQueue& batches;
     Administrator& admin;
     Reporter& reporter;
+    Version initial_version;
   };
 
   explicit Committer(Parts parts);

@@ -6,14 +6,6 @@
 #include "runtime/guards.h"
 
 namespace neurocut::training {
-namespace {
-
-// A refusal would block a stream for ever, because it cannot reorder its rows. A batch that claims
-// a range of sequences is therefore to be exempt here: it still extends the run, and so raises the
-// alert NeurocutLabelRunExceeded. No batch can claim a range yet.
-bool IsExemptFromLimits(const wire::Batch& /*header*/) { return false; }
-
-}  // namespace
 
 wire::LabelRunSummary SummarizeLabels(std::string_view labels) {
   wire::LabelRunSummary summary;
@@ -45,7 +37,9 @@ model::LabelRun ExtendLabelRun(model::LabelRun run, std::span<const LoggedBatch>
 
 Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
   const wire::LabelRunSummary& runs = batch.label_runs;
-  if (!runs.has_first_run() || IsExemptFromLimits(batch.header)) return OkStatus();
+  // A refusal would block a stream for ever, because it cannot reorder its rows. Its batches still
+  // extend the run, and so raise the alert NeurocutLabelRunExceeded.
+  if (!runs.has_first_run() || batch.header.has_last_sequence()) return OkStatus();
   model::LabelRun joined_run = run_;
   joined_run.AppendRows(runs.first_run().label(), runs.first_run().row_count());
   for (const model::LabelRun run : {joined_run, model::LabelRun{false, runs.longest_negative_run()},

@@ -20,7 +20,8 @@ PassPhase::PassPhase(runtime::Environment& environment, const model::ModelSettin
   std::vector<BatchSlice> slices;
   for (size_t index = 0; index < plan.batches.size(); ++index) {
     const LoggedBatch& batch = plan.batches[index];
-    if (batch.rejection.empty()) slices.push_back({index, 0, batch.header.row_count(), batch.size});
+    if (!batch.rejection.empty() || batch.header.row_count() == 0) continue;
+    slices.push_back({index, 0, batch.header.row_count(), batch.size});
   }
   // A pass then reads few segments.
   std::ranges::stable_sort(

@@ -313,6 +313,7 @@ void Recovery::FillCorrection(const wire::AdminState& admin_state, wire::Record&
     wire::Batch& omitted = *record.add_omitted_batches();
     omitted.set_producer_id(batch.header.producer_id());
     omitted.set_sequence(batch.header.sequence());
+    if (batch.header.has_last_sequence()) omitted.set_last_sequence(batch.header.last_sequence());
     record.set_applied_rows(record.applied_rows() - batch.header.row_count());
   }
 }

@@ -30,7 +30,8 @@ TEST_F(HttpProtocolTest, ServesScoresBatchesAndProducers) {
   EXPECT_EQ(client.Exchange(FormatPost("/v1/train", kTrainBody)).ParseBody(),
             R"({"version":2,"applied_version":2,"duplicate":true})"_json);
   EXPECT_EQ(client.Exchange(FormatGet("/v1/producers/a%20b%2Fc")).ParseBody(),
-            R"({"version":2,"ranges":[{"first":3,"last":3}],"rolled_back":"none"})"_json);
+            R"({"version":2,"ranges":[{"first":3,"last":3}],"rolled_back":"none",
+                "rolled_back_ranges":[],"possibly_rolled_back_ranges":[]})"_json);
   EXPECT_EQ(client.Exchange(FormatGet("/v1/producers/%2")).status_code, 400);
 }
 

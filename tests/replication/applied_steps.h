@@ -20,6 +20,13 @@ inline wire::Batch MakeHeader(const std::string& producer_id, uint64_t sequence,
   return batch;
 }
 
+inline wire::Batch MakeRangeHeader(const std::string& producer_id, uint64_t first, uint64_t last,
+                                   uint64_t content_hash = 0) {
+  wire::Batch batch = MakeHeader(producer_id, first, content_hash);
+  batch.set_last_sequence(last);
+  return batch;
+}
+
 inline void CommitBatches(AppliedBatchTable& table, const std::vector<wire::Batch>& batches,
                           uint64_t elapsed_ms = 0) {
   wire::Segment segment;

@@ -9,6 +9,7 @@ namespace neurocut::training {
 namespace {
 
 using replication::MakeHeader;
+using replication::MakeRangeHeader;
 using wire::Outcome;
 
 class ResentBatchTest : public testing::Test {
@@ -62,6 +63,48 @@ TEST_F(ResentBatchTest, ExpiredContentIsNeverAcknowledged) {
   EXPECT_EQ(SendBatch(0, 10), Outcome::CONTENT_UNKNOWN);
   EXPECT_EQ(SendBatch(1, 12), Outcome::CONFLICT);
   EXPECT_EQ(SendBatch(1, 11), Outcome::DUPLICATE);
+}
+
+TEST_F(ResentBatchTest, OverlappingRangesShareNoStep) {
+  SubmitBatch(MakeRangeHeader("ledger", 0, 9));
+  SubmitBatch(MakeRangeHeader("ledger", 9, 19));
+  SubmitBatch(MakeHeader("ledger", 5));
+  SubmitBatch(MakeRangeHeader("ledger", 10, 14));
+  EXPECT_EQ(RunStep(), std::vector(2, Outcome::APPLIED));
+  EXPECT_EQ(RunStep(), std::vector(2, Outcome::CONFLICT));
+}
+
+TEST_F(ResentBatchTest, ConflictOfARangeDoesNotRefuseAShorterOneWithItsSequence) {
+  SubmitBatch(MakeRangeHeader("ledger", 5, 9, 1));
+  SubmitBatch(MakeRangeHeader("ledger", 0, 7, 2));
+  SubmitBatch(MakeRangeHeader("ledger", 0, 4, 3));
+  EXPECT_EQ(RunStep(), std::vector{Outcome::APPLIED});
+  EXPECT_EQ(RunStep(), (std::vector{Outcome::CONFLICT, Outcome::OVERLOADED}));
+}
+
+TEST_F(ResentBatchTest, ExpiredRangeIsNeverAppliedAgain) {
+  CommitBatches(table_, {MakeRangeHeader("ledger", 0, 9, 1), MakeRangeHeader("ledger", 10, 19, 2)});
+  ExpireIdempotencyRecords(table_);
+  table_ = ReloadTable(table_);
+  for (const auto& [batch, expected] :
+       {std::pair(MakeRangeHeader("ledger", 0, 9, 1), Outcome::CONTENT_UNKNOWN),
+        {MakeRangeHeader("ledger", 5, 15, 3), Outcome::CONTENT_UNKNOWN},
+        {MakeRangeHeader("ledger", 5, 20, 3), Outcome::CONFLICT},
+        {MakeRangeHeader("ledger", 10, 19, 2), Outcome::DUPLICATE}}) {
+    SubmitBatch(batch);
+    EXPECT_EQ(RunStep(), std::vector{expected});
+  }
+}
+
+TEST_F(ResentBatchTest, RollbackRefusesAWaitingBatchThatForbidsIt) {
+  wire::Batch batch = MakeHeader("ledger", 0);
+  batch.set_no_rollback_after(0);
+  SubmitBatch(batch);
+  CommitRollback(table_, 0);
+  EXPECT_EQ(RunStep(), std::vector{Outcome::SEARCH_OUTDATED});
+  batch.set_no_rollback_after(1);
+  SubmitBatch(batch);
+  EXPECT_EQ(RunStep(), std::vector{Outcome::APPLIED});
 }
 
 TEST_F(ResentBatchTest, HashOfAnEarlierFormatIsRecognized) {
