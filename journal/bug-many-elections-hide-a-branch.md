@@ -27,8 +27,4 @@ The evidence equals that of a case without a fork, and a stop would let any old 
   controller whose table was still catching up. Both now wait.
 - Two heads of `69dee94`, which has no lineages, still count as one history unless the logs overlap. Refusing them would refuse its upgrade.
 
-## Still open
-
-A lost history that is 16 elections ahead seeds etcd, neither history has a later acceptance than the other, and no controller of the lost one has sent a heartbeat since the others
-started. They wait, with their logs intact, until one does. [Emptying its disks](bug-remedy-leaves-incomparable-register.md) leads here too. Their disks may only be old, and then restoring
-the register would fork the history. `KnownIssueMajorityWaitsForTheControllerThatSeededTheRegister` shows it.
+A lost history that is 16 elections ahead can also [seed etcd](bug-remedy-leaves-incomparable-register.md), and leave no controller that can compare it.

@@ -200,17 +200,43 @@ void Election::RestoreRegister(const wire::Decision& decision) {
                           kSkippedEpochCount));
 }
 
-// Disks that were put back repeat the generations of etcd, so a controller that returns from a lost
-// history may have seeded the register. The history in the logs of a majority is the present one.
-void Election::HandleDivergedRegister(const wire::Decision& decision) {
+bool Election::HasMajorityWithRelation(const wire::Decision& decision,
+                                       HistoryRelation relation) const {
   const runtime::Topology& topology = environment_.topology();
   const auto has_own_history = [&](NodeId controller) {
     const wire::Record& head = peers_.GetHeartbeat(controller).head();
-    return peers_.IsAlive(controller) &&
-           lineage_.CompareDecision(head, decision) == HistoryRelation::kDiverged &&
+    return peers_.IsAlive(controller) && lineage_.CompareDecision(head, decision) == relation &&
            !HaveDiverged(head, *log_.head());
   };
-  if (std::ranges::count_if(topology.ListControllers(), has_own_history) >= topology.majority() &&
+  return std::ranges::count_if(topology.ListControllers(), has_own_history) >= topology.majority();
+}
+
+// A controller with the register's history settles the comparison with its first heartbeats. After
+// the stability window none is running, and the operator decides.
+void Election::HandleIncomparableRegister(const wire::Decision& decision,
+                                          TimePoint first_read_time) {
+  if (!is_caught_up_ && HasMajorityWithRelation(decision, HistoryRelation::kUnknown)) {
+    const TimePoint now = environment_.GetTime();
+    first_incomparable_read_time_ = std::min(first_read_time, now);
+    if (now - first_incomparable_read_time_ >= environment_.tuning().stability_window) {
+      incomparable_decision_ = decision;
+    }
+  }
+  if (incomparable_decision_ && acceptance_request_) {
+    accepted_loss_ = log_.head()->accepted_loss();
+    acceptance_request_->used_epoch = std::max(
+        {acceptance_request_->used_epoch, Epoch(decision.epoch()), Epoch(log_.head()->epoch())});
+    if (AcceptLossIfRequested(log_.head())) return;
+  }
+  RejectRegisterValue(decision,
+                      "of a history that cannot be compared with this controller's log yet; "
+                      "waiting for a controller with the full lineage");
+}
+
+// Disks that were put back repeat the generations of etcd, so a controller that returns from a lost
+// history may have seeded the register. The history in the logs of a majority is the present one.
+void Election::HandleDivergedRegister(const wire::Decision& decision) {
+  if (HasMajorityWithRelation(decision, HistoryRelation::kDiverged) &&
       !DeferRestoration(decision)) {
     accepted_loss_ = log_.head()->accepted_loss();
     return RestoreRegister(decision);
@@ -272,13 +298,13 @@ void Election::FinishOperation(const runtime::RegisterValue& value) {
                   decision.format_version(), kDecisionFormatVersion));
   }
   revision_ = value.revision;
+  incomparable_decision_.reset();
+  const TimePoint first_read_time = std::exchange(first_incomparable_read_time_, kDistantFuture);
   if (const wire::Record* head = log_.head()) {
     const HistoryRelation relation = lineage_.CompareDecision(*head, decision);
     if (relation == HistoryRelation::kDiverged) return HandleDivergedRegister(decision);
     if (relation == HistoryRelation::kUnknown) {
-      return RejectRegisterValue(decision,
-                                 "of a history that cannot be compared with this controller's log "
-                                 "yet; waiting for a controller with the full lineage");
+      return HandleIncomparableRegister(decision, first_read_time);
     }
   }
   accepted_loss_ = decision.accepted_loss();

@@ -41,8 +41,15 @@ class Election {
   // The one in the register, as last read. Its epoch is 0 if there is none.
   const wire::AcceptedLoss& accepted_loss() const { return accepted_loss_; }
 
+  // The register's value, if this process has long been unable to catch up, because no majority's
+  // logs can be compared with it. Otherwise nullptr.
+  const wire::Decision* incomparable_decision() const {
+    return incomparable_decision_ ? &*incomparable_decision_ : nullptr;
+  }
+
   // Gives up the commits that the register lacks, unless it has another accepted loss than
-  // `last_loss` by then. The lost commits may have used the epochs up to `used_epoch`.
+  // `last_loss` by then, or else those of incomparable_decision(). The lost commits may have used
+  // the epochs up to `used_epoch`.
   void RequestLossAcceptance(const wire::AcceptedLoss& last_loss, Epoch used_epoch);
 
   // A server or a gateway knows `epoch`, and ignores the coordinators of lower ones.
@@ -80,7 +87,11 @@ class Election {
   // Starts `epoch` without coordinating it. An election follows the history check.
   void WriteWithoutClaim(const wire::Record* record, Epoch epoch);
   void RestoreRegister(const wire::Decision& decision);
+  // Whether a majority of controllers has this log's history, and `relation` to `decision`.
+  bool HasMajorityWithRelation(const wire::Decision& decision, HistoryRelation relation) const;
   void HandleDivergedRegister(const wire::Decision& decision);
+  // `first_read_time` is that of the first such read in a row.
+  void HandleIncomparableRegister(const wire::Decision& decision, TimePoint first_read_time);
   // Returns whether the diverged `decision` must stay in the register for now.
   bool DeferRestoration(const wire::Decision& decision);
   // Logs `reason`, and delays the next call of the register.
@@ -119,6 +130,8 @@ class Election {
   std::optional<Operation> operation_;
   bool is_call_outstanding_ = false;
   TimePoint restoration_time_ = kDistantFuture;
+  TimePoint first_incomparable_read_time_ = kDistantFuture;
+  std::optional<wire::Decision> incomparable_decision_;
   TimePoint next_call_time_ = kDistantPast;
 };
 

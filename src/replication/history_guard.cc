@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "replication/directory_origins.h"
 #include "replication/lineage.h"
 #include "replication/lost_commit_file.h"
 
@@ -16,13 +15,6 @@ std::string DescribeMissingAcceptance(const wire::AcceptedLoss& loss) {
 }
 
 }  // namespace
-
-std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_view present_id) {
-  return fmt::format(
-      "{} {}, but the cluster has the id {}; pass that id if its data "
-      "directories were put back, and otherwise omit the option",
-      kWrongAcceptedIdPrefix, accepted_id, present_id);
-}
 
 HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::ConsensusRegister& consensus,
                            const LogReplica& log, LineageChecker& lineage,
@@ -45,42 +37,6 @@ HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::Consensus
   if (!lost_commit_) return;
   ObserveClaim(std::nullopt, GetClaim(*lost_commit_));
   environment_.Log(runtime::Severity::kWarning, DescribeStop());
-}
-
-std::string HistoryGuard::DescribeStop() const {
-  const std::string present_id = GetPresentClusterId();
-  const std::string own_id = GetPublicClusterId(options_.cluster_id, accepted_loss_);
-  if (!lost_commit_ && options_.accepted_cluster_id.empty()) {
-    return DescribeCopiedDirectories(present_id);
-  }
-  const std::string cause =
-      lost_commit_ ? fmt::format("the controllers have lost commits: {}. ", lost_commit_->error())
-                   : "";
-  if (HasConflictingHistory()) {
-    return fmt::format(
-        "{}The cluster has stopped, because its nodes have histories that cannot be merged. "
-        "History "
-        "{} is in the log of {}, and ends at version {} with {} applied rows.{} Choose one with "
-        "--accept-lost-commits {} --keep-history ID; see \"Lost commits\" in docs/operations.md",
-        cause, own_id, environment_.topology().GetName(environment_.self()), log_.head()->version(),
-        log_.head()->applied_rows(), acceptances_.DescribeConflicts(accepted_loss_), present_id);
-  }
-  if (lost_commit_) {
-    return fmt::format(
-        "{}The cluster has stopped, because continuing would fork the history. Restore the "
-        "controllers' newest data directories, or give those commits up with "
-        "--accept-lost-commits {}; see \"Lost commits\" in docs/operations.md",
-        cause, present_id);
-  }
-  if (options_.accepted_cluster_id != present_id) {
-    return DescribeWrongAcceptedId(options_.accepted_cluster_id, present_id);
-  }
-  return fmt::format("{} {}, but the only reported history is {}; omit the option",
-                     kWrongKeptIdPrefix, options_.kept_cluster_id, own_id);
-}
-
-std::string HistoryGuard::GetPresentClusterId() const {
-  return GetPublicClusterId(options_.cluster_id, acceptances_.GetLatest(accepted_loss_));
 }
 
 void HistoryGuard::ObserveClaim(std::optional<NodeId> node, const Claim& claim) {
@@ -342,32 +298,6 @@ bool HistoryGuard::HaveAllNodesReported() const {
   return true;
 }
 
-bool HistoryGuard::HasConflictingHistory() const {
-  return log_.head() != nullptr && acceptances_.HasConflict(accepted_loss_);
-}
-
-// An empty controller copies the first head that it gets, and may so complete a majority for a
-// history that was given up. The logs therefore do not show which history is the present one.
-void HistoryGuard::RequestAcceptanceIfValid() {
-  const std::string& accepted_id = options_.accepted_cluster_id;
-  const std::string& kept_id = options_.kept_cluster_id;
-  if (accepted_id != GetPresentClusterId() && !acceptances_.IsLatest(accepted_id, accepted_loss_)) {
-    return;
-  }
-  if (kept_id.empty() ? !HasConflictingHistory()
-                      : kept_id == GetPublicClusterId(options_.cluster_id, accepted_loss_)) {
-    replaced_loss_epoch_ = accepted_loss_.epoch();
-  } else if (log_.head() != nullptr && acceptances_.IsConflicting(kept_id, accepted_loss_)) {
-    environment_.Halt(MakeLostLogError(*log_.head()));
-  }
-}
-
-bool HistoryGuard::NeedsOperator() const {
-  if (is_confirmed_ || has_confirmed_peer_) return false;
-  if (options_.accepted_cluster_id.empty()) return AreMostDirectoriesCopied(origins_);
-  return !replaced_loss_epoch_ || accepted_loss_.epoch() == *replaced_loss_epoch_;
-}
-
 void HistoryGuard::Advance(bool has_recent_commit) {
   has_read_register_ = true;
   if (!has_checked_nodes_) {
@@ -378,9 +308,7 @@ void HistoryGuard::Advance(bool has_recent_commit) {
     }
     has_checked_nodes_ = now >= *confirmation_deadline_ || HaveAllNodesReported();
   }
-  if (has_checked_nodes_ && !replaced_loss_epoch_ && !options_.accepted_cluster_id.empty()) {
-    RequestAcceptanceIfValid();
-  }
+  if (has_checked_nodes_) RequestAcceptanceIfValid();
   if (lost_commit_ && IsResolved(GetClaim(*lost_commit_))) SetLostCommit(std::nullopt);
   if (lost_commit_) return;
   std::erase_if(pending_claims_, [this](const auto& entry) {
@@ -388,10 +316,7 @@ void HistoryGuard::Advance(bool has_recent_commit) {
     return PrecedesAcceptedLoss(claim) || (!IsAheadOfLog(claim) && CheckClaim(entry.first, claim));
   });
   is_confirmed_ |= has_recent_commit;
-  const bool is_refused = has_checked_nodes_ && NeedsOperator() && !is_acceptance_requested();
-  if (!std::exchange(is_start_refused_, is_refused) && is_refused) {
-    environment_.Log(runtime::Severity::kWarning, DescribeStop());
-  }
+  SetStartRefused(has_checked_nodes_ && NeedsOperator() && !is_acceptance_requested());
   if (has_pending_claims()) return ReadRegisterIfDue();
   is_confirmed_ |= has_checked_nodes_ && !NeedsOperator();
 }

@@ -82,6 +82,9 @@ class HistoryGuard {
   // Halts the node if its own log has commits whose loss was accepted.
   void ObserveAcceptedLoss(const wire::AcceptedLoss& loss);
 
+  // Takes Election::incomparable_decision(), which stops this controller while it is not null.
+  void ObserveIncomparableRegister(const wire::Decision* decision);
+
   // Requires that this process has read the register. `has_recent_commit` says that the log's head
   // was committed after this process started, and so by a confirmed majority. The heartbeat
   // interval is frequent enough for the calls.
@@ -112,6 +115,7 @@ class HistoryGuard {
   // Whether the options or the directories' origins forbid the first confirmation among the
   // controllers.
   bool NeedsOperator() const;
+  void SetStartRefused(bool is_refused);
   bool CheckRecord(NodeId node, const wire::RecordId& id);
   bool CheckClaim(NodeId node, const Claim& claim);
   void SendLossNotice(NodeId node, wire::LossNotice notice);
@@ -146,6 +150,7 @@ class HistoryGuard {
   bool is_confirmed_ = false;
   bool has_confirmed_peer_ = false;
   bool is_start_refused_ = false;
+  std::optional<uint64_t> incomparable_version_;  // Of the register.
   std::optional<TimePoint> confirmation_deadline_;
   std::vector<TimePoint> check_times_;             // For each node.
   std::map<NodeId, PendingClaim> pending_claims_;  // The earliest of each node.

@@ -405,6 +405,7 @@ TimePoint ControllerNode::AdvanceConnectivity() {
 TimePoint ControllerNode::Advance() {
   if (!log_.is_open()) return kDistantFuture;
   ObserveAcceptedLoss();
+  history_.ObserveIncomparableRegister(election_.incomparable_decision());
   if (election_.is_caught_up()) history_.Advance(UpdateHeadCommitTime() != kDistantPast);
   AcceptLossIfRequested();
   if (options_.origin_file && history_.is_confirmed())

@@ -396,11 +396,18 @@ TEST_P(LostCommitsTest, LateControllerIsManyElectionsAheadAndSeedsTheRegister) {
   ExpectStopInPresentHistory(SeedRegisterFromLongHistory(1s));
 }
 
-// journal/bug-many-elections-hide-a-branch.md. Asserts the violation; invert it with the fix.
-TEST_P(LostCommitsTest, KnownIssueMajorityWaitsForTheControllerThatSeededTheRegister) {
-  const NodeId witness = SeedRegisterFromLongHistory(20s);
+// The logs may only be old, so nothing is written without an operator or further evidence.
+TEST_P(LostCommitsTest, MajorityReportsARegisterThatItCannotCompare) {
+  const NodeId witness = SeedRegisterFromLongHistory(0s);
+  // Unlike a cut, this lets the witness's etcd member complete the cold start.
+  cluster_.set_interceptor(
+      [witness](NodeId sender, NodeId, wire::Envelope&) { return sender != witness; });
   write_count_ = 0;
-  scheduler_.RunFor(19s);
+  const TimePoint end_time = scheduler_.now() + 19s;
+  scheduler_.RunFor(14s);
+  ExpectStop("etcd has version");
+  ASSERT_LT(scheduler_.now(), end_time);
+  scheduler_.RunFor(end_time - scheduler_.now());
   EXPECT_EQ(write_count_, 0);
   ExpectStopInPresentHistory(witness);
 }

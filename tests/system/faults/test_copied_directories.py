@@ -149,6 +149,26 @@ def test_archive_refuses_an_unnoticed_restore_after_many_elections(start_cluster
     assert "lost commits" in cluster.run_client("archive", tmp_path / "archive", check=False).stderr
 
 
+def test_acceptance_gives_up_a_register_that_no_log_can_compare(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    old_id = get_cluster_id(cluster)
+    cluster.get_gateway().train_batch(make_batch(0, ROWS_PER_BATCH))
+    cluster.stop()
+    copy_directory(cluster.directory, tmp_path / "backup")
+    for sequence in range(1, MAX_LINEAGE_SIZE + 2):
+        cluster.start()
+        cluster.get_gateway().train_batch(make_batch(sequence, ROWS_PER_BATCH))
+        cluster.stop()
+    for path in cluster.directory.glob("nodes/*/etcd"):
+        restore_by_rename(path, tmp_path / "backup" / path.relative_to(cluster.directory))
+    restore_by_rename(tmp_path / "backup", cluster.directory)
+    cluster.start(accept_lost_commits=old_id)
+    assert "cannot be compared" in (cluster.directory / "logs/controller-0.log").read_text()
+    assert get_cluster_id(cluster) != old_id
+    assert cluster.get_gateway().train_batch(make_batch(0, ROWS_PER_BATCH))["duplicate"]
+    assert not cluster.get_gateway().train_batch(make_batch(1, ROWS_PER_BATCH))["duplicate"]
+
+
 class ScoreRecorder:
     """A client that sends neither a cluster id nor a commit token."""
 
