@@ -20,6 +20,16 @@ Both need an error that the line checksums miss. Tests that change values togeth
 The answer must survive a change of coordinator and a trimmed log, so each record carries the version of the newest correction or rollback.
 A deposed coordinator could see a server's report after its successor has verified that server's steps. It therefore says nothing while a server has seen a later record than its own head.
 
+Seconds for `neurocut export`, with e6a0ecc and this change in turn, on the stand-in's shape and four cores of a busy machine:
+
+| Cluster | Right after training: before | After | Idle: before | After |
+|---|---|---|---|---|
+| 5,000 neurons, 3 replicas, five runs | 0.07 to 0.11 | 0.21 to 0.26 | 0.09 to 0.10 | 0.08 to 0.10 |
+| 500,000 neurons, 2 replicas, three runs | 2.03 to 2.22 | 2.49 to 2.67 | 2.14 to 2.26 | 1.98 to 2.06 |
+
+The small cluster's 0.15 s are mostly status intervals: one until the servers hear of the wait, and one until they report its end. A server could report at once, which was not worth another callback.
+The effect of the unpaced scan on the latency of scores was not measured.
+
 ## Copies of snapshots
 
 | Option | Verdict |

@@ -316,7 +316,8 @@ void ControllerNode::UpdateRole() {
   }
   if (coordinator_ || !election_.is_coordinator()) return;
   coordinator_.emplace(environment_, settings_, log_, election_, peers_, connectivity_,
-                       options_.checkpoint_interval, options_.snapshots);
+                       options_.checkpoint_interval, options_.snapshots,
+                       options_.accepted_omission_version);
   const runtime::Topology& topology = environment_.topology();
   std::vector<NodeId> nodes;
   for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {

@@ -27,6 +27,9 @@ struct ControllerOptions {
   // Replay after a power failure covers about this much training.
   Duration checkpoint_interval = 10s;
   training::SnapshotOptions snapshots;
+  // A replay after a memory error may omit batches of the steps up to this one, if it cannot
+  // compute them.
+  Version accepted_omission_version;
   replication::HistoryOptions history;
   OriginFile* origin_file = nullptr;  // Optional. It must outlive the node.
 };

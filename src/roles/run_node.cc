@@ -212,6 +212,7 @@ Status RunController(const NodeContext& context) {
       {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms),
        .snapshots = {std::chrono::milliseconds(context.config.snapshot_interval_ms),
                      context.config.snapshot_budget_mb * uint64_t{1'000'000}},
+       .accepted_omission_version = Version(context.options.accepted_omission_version),
        .history = {.cluster_id = context.config.cluster_id,
                    .accepted_cluster_id = context.options.accepted_cluster_id,
                    .kept_cluster_id = context.options.kept_cluster_id,

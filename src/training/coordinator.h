@@ -31,7 +31,7 @@ class Coordinator {
               replication::LogReplica& log, replication::Election& election,
               const replication::PeerTracker& peers,
               const replication::ConnectivityMonitor& connectivity, Duration checkpoint_interval,
-              SnapshotOptions snapshot_options);
+              SnapshotOptions snapshot_options, Version accepted_omission_version);
 
   Epoch epoch() const { return epoch_; }
   const ReplicaTracker& replicas() const { return replicas_; }

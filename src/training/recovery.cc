@@ -1,13 +1,28 @@
 #include "training/recovery.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <utility>
 
 #include "runtime/record_parameters.h"
 #include "training/admin_state.h"
 
 namespace neurocut::training {
+namespace {
+
+std::string DescribeBatch(const wire::Batch& batch) {
+  return fmt::format("{} of producer \"{}\"",
+                     batch.has_last_sequence() ? fmt::format("sequences {} to {}", batch.sequence(),
+                                                             batch.last_sequence())
+                                               : fmt::format("sequence {}", batch.sequence()),
+                     absl::Utf8SafeCHexEscape(batch.producer_id()));
+}
+
+}  // namespace
 
 void Recovery::UpdateUnverifiedSteps() {
   if (!is_active()) {
@@ -32,7 +47,13 @@ bool Recovery::Supervise(const wire::Record& head) {
   UpdateUnverifiedSteps();
   const std::vector<PartitionId> uncovered = replicas_.ListUncoveredPartitions();
   if (uncovered.empty()) {
+    const bool was_blocked = std::exchange(is_blocked_, false);
     detail_.clear();
+    if (is_active() && HasReplayedLog(head)) {
+      detail_ = DescribeUnacceptedOmissions();
+      is_blocked_ = !detail_.empty();
+      if (is_blocked_ && !was_blocked) environment_.Log(runtime::Severity::kWarning, detail_);
+    }
     if (!is_active() && !unverified_steps_ids_.empty()) return StartRestore(head);
     if (is_restoring_) FinishRestoreIfReady(head);
     return false;
@@ -155,7 +176,8 @@ void Recovery::ResetPosition(wire::Record position, const runtime::ServerSet& vi
   position_ = std::move(position);
   next_step_.reset();
   replayed_digests_.clear();
-  omitted_batches_.clear();
+  rejected_batches_.clear();
+  is_blocked_ = false;
   detail_.clear();
   replicas_.Reset(position_->state(), view);
   is_restoring_ = !replicas_.is_every_partition_covered();
@@ -236,6 +258,7 @@ std::optional<Recovery::ReplayStep> Recovery::FindStepAfter(Version version) con
 }
 
 Recovery::ReplayStep* Recovery::GetNextStep() {
+  if (is_blocked_) return nullptr;
   if (!next_step_) next_step_ = FindStepAfter(Version(position_->version()));
   if (!next_step_) {
     detail_ = "the log is incomplete after version " + std::to_string(position_->version());
@@ -261,13 +284,6 @@ StatusOr<bool> Recovery::AcceptStep(const model::ModelSettings& settings,
   if (next_step_->is_diverged) {
     record.set_digest(replayed.digest());
     runtime::SetGlobalParameters(record, runtime::GetGlobalParameters(replayed));
-    if (replayed.applied_rows() != record.applied_rows()) {
-      environment_.Log(
-          runtime::Severity::kWarning,
-          fmt::format("{} rows of version {} now exceed the bounds of the arithmetic; their "
-                      "batches are no longer applied",
-                      record.applied_rows() - replayed.applied_rows(), record.version()));
-    }
   }
   if (replayed.digest() == record.digest()) return true;
   environment_.Log(
@@ -279,7 +295,40 @@ StatusOr<bool> Recovery::AcceptStep(const model::ModelSettings& settings,
   return false;
 }
 
+std::vector<const LoggedBatch*> Recovery::ListOmittedBatches() const {
+  const replication::AppliedBatchTable& table = log_.applied_batch_table();
+  std::vector<const LoggedBatch*> batches;
+  for (const LoggedBatch& batch : rejected_batches_) {
+    // An earlier correction may have listed it, and a later step may then have applied it again.
+    const auto applied = table.FindAppliedContent(batch.header);
+    if (applied ? Version(applied->version) == batch.last_version : table.IsApplied(batch.header)) {
+      batches.push_back(&batch);
+    }
+  }
+  return batches;
+}
+
+std::string Recovery::DescribeUnacceptedOmissions() const {
+  constexpr size_t kMaxListedBatchCount = 8;
+  const std::vector<const LoggedBatch*> batches = ListOmittedBatches();
+  if (batches.empty() || batches.back()->last_version <= accepted_omission_version_) return {};
+  std::vector<std::string> names;
+  for (const LoggedBatch* batch : batches | std::views::take(kMaxListedBatchCount)) {
+    names.push_back(DescribeBatch(batch->header));
+  }
+  if (batches.size() > names.size()) names.emplace_back("and others");
+  return fmt::format(
+      "a memory error let {} acknowledged batch(es) pass with a row that exceeds the bounds of the "
+      "arithmetic under the correct parameters ({}); to continue without them, restart the "
+      "controllers with --accept-omitted-batches {}",
+      batches.size(), absl::StrJoin(names, "; "), batches.back()->last_version.value());
+}
+
 bool Recovery::NeedsCorrection(const wire::Record& head) const {
+  return HasReplayedLog(head) && DescribeUnacceptedOmissions().empty();
+}
+
+bool Recovery::HasReplayedLog(const wire::Record& head) const {
   for (uint64_t version = position_->version() + 1; version <= head.version(); ++version) {
     const wire::Record* record = log_.FindRecord(Version(version));
     if (record == nullptr || !record->segments().empty()) return false;
@@ -302,23 +351,19 @@ void Recovery::FillCorrection(const wire::AdminState& admin_state, wire::Record&
     }
   }
   record.mutable_wrong_snapshot_versions()->Assign(wrong_versions.begin(), wrong_versions.end());
-  const replication::AppliedBatchTable& table = log_.applied_batch_table();
-  for (const LoggedBatch& batch : omitted_batches_) {
-    // An earlier correction may have listed it, and a later step may then have applied it again.
-    const auto applied = table.FindAppliedContent(batch.header);
-    if (applied ? Version(applied->version) != batch.last_version
-                : !table.IsApplied(batch.header)) {
-      continue;
-    }
+  for (const LoggedBatch* batch : ListOmittedBatches()) {
     wire::Batch& omitted = *record.add_omitted_batches();
-    omitted.set_producer_id(batch.header.producer_id());
-    omitted.set_sequence(batch.header.sequence());
-    if (batch.header.has_last_sequence()) omitted.set_last_sequence(batch.header.last_sequence());
-    record.set_applied_rows(record.applied_rows() - batch.header.row_count());
+    omitted.set_producer_id(batch->header.producer_id());
+    omitted.set_sequence(batch->header.sequence());
+    if (batch->header.has_last_sequence()) omitted.set_last_sequence(batch->header.last_sequence());
+    record.set_applied_rows(record.applied_rows() - batch->header.row_count());
   }
 }
 
 void Recovery::FinishCorrection(const wire::Record& head) {
+  for (const wire::Batch& batch : head.omitted_batches()) {
+    environment_.Log(runtime::Severity::kWarning, "omitted " + DescribeBatch(batch));
+  }
   position_.reset();
   is_rolling_back_ = false;
   environment_.Log(runtime::Severity::kWarning,
@@ -330,7 +375,7 @@ void Recovery::FinishStep(const wire::Record& head) {
   position_ = next_step_->record;
   replayed_digests_[position_->version()] = position_->digest();
   for (LoggedBatch& batch : next_step_->batches) {
-    if (!batch.rejection.empty()) omitted_batches_.push_back(std::move(batch));
+    if (!batch.rejection.empty()) rejected_batches_.push_back(std::move(batch));
   }
   next_step_.reset();
   if (position_->state() != head.state()) return;

@@ -22,22 +22,28 @@ namespace neurocut::training {
 // diverged: it goes on with the logged batches under new state ids, and the coordinator commits the
 // result as a new version, the correction. A replay that ends on the checkpoint of a rollback,
 // which has the snapshot's state id, needs one too.
+//
+// A correction that would lack an acknowledged batch waits for an operator to accept that.
 class Recovery {
  public:
-  // The arguments must outlive this object.
+  // The reference arguments must outlive this object. A correction may omit the batches of the
+  // steps up to `accepted_omission_version`.
   Recovery(runtime::Environment& environment, replication::LogReplica& log,
            ReplicaTracker& replicas, const replication::ConnectivityMonitor& connectivity,
-           const dataflow::WorkEstimator& estimator)
+           const dataflow::WorkEstimator& estimator, Version accepted_omission_version)
       : environment_(environment),
         log_(log),
         replicas_(replicas),
         connectivity_(connectivity),
-        estimator_(estimator) {}
+        estimator_(estimator),
+        accepted_omission_version_(accepted_omission_version) {}
 
   // Whether the servers are at an older state than the log's head.
   bool is_active() const { return position_.has_value(); }
   bool is_restoring() const { return is_restoring_; }
   bool is_rolling_back() const { return is_rolling_back_; }
+  // Whether the replay has ended, but lacks a batch whose omission is not accepted.
+  bool is_blocked() const { return is_blocked_; }
   // What the cluster is waiting for, if anything.
   const std::string& detail() const { return detail_; }
 
@@ -67,8 +73,8 @@ class Recovery {
   StatusOr<bool> AcceptStep(const model::ModelSettings& settings, const AttemptResult& result);
   void FinishStep(const wire::Record& head);
 
-  // Whether every logged batch has been replayed without reaching the state of `head`. Requires
-  // is_active().
+  // Whether every logged batch has been replayed without reaching the state of `head`, and every
+  // omission is accepted. Requires is_active().
   bool NeedsCorrection(const wire::Record& head) const;
   // Gives `record` the replayed parameters, the checkpoint that they were replayed from, the
   // batches that they lack, and the snapshots of `admin_state` that hold wrong gradients.
@@ -89,6 +95,11 @@ class Recovery {
   bool IsAvailable(const wire::Checkpoint& checkpoint, const std::vector<PartitionId>& partitions);
   bool StartRestore(const wire::Record& head);
   void FinishRestoreIfReady(const wire::Record& head);
+  bool HasReplayedLog(const wire::Record& head) const;
+  // Those of rejected_batches_ that still count as applied, oldest first.
+  std::vector<const LoggedBatch*> ListOmittedBatches() const;
+  // Empty if there are none.
+  std::string DescribeUnacceptedOmissions() const;
   // The first step after `version` that is not empty.
   std::optional<ReplayStep> FindStepAfter(Version version) const;
 
@@ -97,13 +108,15 @@ class Recovery {
   ReplicaTracker& replicas_;
   const replication::ConnectivityMonitor& connectivity_;
   const dataflow::WorkEstimator& estimator_;
+  const Version accepted_omission_version_;
   std::optional<wire::Record> position_;
   wire::Checkpoint checkpoint_;  // Where position_ started.
   // The first version that replays from checkpoint_ to another digest than was committed.
   std::optional<uint64_t> diverged_version_;
   std::map<uint64_t, model::Digest> replayed_digests_;  // By the version of the step.
   // The batches that the replay has rejected, with the versions of their steps as last_version.
-  std::vector<LoggedBatch> omitted_batches_;
+  std::vector<LoggedBatch> rejected_batches_;
+  bool is_blocked_ = false;
   // The servers' ScrubStatus.unverified_steps_id: those that need a replay, those of them that
   // the present replay started with, and those that a replay has verified.
   std::map<NodeId, uint64_t> unverified_steps_ids_;

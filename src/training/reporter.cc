@@ -42,6 +42,7 @@ void Reporter::ObserveCommitEnd(Version version) {
 }
 
 const char* Reporter::GetPhase(const wire::Record* head) const {
+  if (recovery_.is_blocked()) return "blocked";
   if (recovery_.is_active()) return recovery_.is_restoring() ? "restoring" : "replaying";
   if (head == nullptr) return "starting";
   return replicas_.is_every_partition_covered() ? "running" : "blocked";

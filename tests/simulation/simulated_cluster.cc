@@ -117,7 +117,8 @@ void SimulatedCluster::Start(NodeId node) {
       return process->Start(std::make_unique<roles::ControllerNode>(
           *process, model_.settings(), machine.disk, consensus_.Connect(process),
           roles::ControllerOptions{.checkpoint_interval = checkpoint_interval_,
-                                   .snapshots = {snapshot_interval_, snapshot_budget_bytes_}}));
+                                   .snapshots = {snapshot_interval_, snapshot_budget_bytes_},
+                                   .accepted_omission_version = accepted_omission_version_}));
     case runtime::Role::kGateway:
       return process->Start(std::make_unique<roles::GatewayNode>(*process, model_.settings()));
   }

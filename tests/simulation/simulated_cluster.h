@@ -75,6 +75,8 @@ class SimulatedCluster final : private ProcessHost {
   void AddObserver(Observer& observer) { observers_.push_back(&observer); }
   void RemoveObserver(Observer& observer) { std::erase(observers_, &observer); }
   void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
+  // For the controllers that start later; see ControllerOptions.
+  void set_accepted_omission_version(Version version) { accepted_omission_version_ = version; }
 
   // The node restarts after `downtime`, or as already planned if it is down.
   void Kill(NodeId node, Crash crash, Duration downtime);
@@ -130,6 +132,7 @@ class SimulatedCluster final : private ProcessHost {
   std::vector<std::shared_ptr<SimulatedProcess>> processes_;  // Null while the node is down.
   std::vector<Observer*> observers_;
   Interceptor interceptor_;
+  Version accepted_omission_version_;
   wire::Decision decision_;
 };
 

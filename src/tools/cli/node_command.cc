@@ -26,6 +26,7 @@ void AddNodeCommand(CLI::App& app) {
                   "Threads (default: from the cluster file, else this node's share of the cores)")
       ->check(CLI::Range(1U, cluster::kMaxThreadCount));
   AddBareMajorityFlag(command, options->accept_bare_majority);
+  AddOmittedBatchesOption(command, options->accepted_omission_version);
   AddLostCommitsOptions(command, options->accepted_cluster_id, options->kept_cluster_id);
   SetCommandAction(command, [options] {
     std::signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit.
@@ -48,6 +49,15 @@ void AddLostCommitsOptions(CLI::App& command, std::string& accepted_cluster_id,
   add_id_option("--keep-history", kept_cluster_id,
                 "The history to keep, if the nodes report more than one")
       ->needs(acceptance);
+}
+
+void AddOmittedBatchesOption(CLI::App& command, uint64_t& accepted_omission_version) {
+  command
+      .add_option("--accept-omitted-batches", accepted_omission_version,
+                  "Give up the acknowledged batches, up to this version, that a replay after a "
+                  "memory error cannot compute. The blocked cluster's status names them")
+      ->type_name("VERSION")
+      ->check(CLI::PositiveNumber);
 }
 
 void AddBareMajorityFlag(CLI::App& command, bool& accept_bare_majority) {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <CLI/App.hpp>
+#include <cstdint>
 #include <string>
 
 namespace neurocut::tools {
 
 void AddNodeCommand(CLI::App& app);
 void AddBareMajorityFlag(CLI::App& command, bool& accept_bare_majority);
+void AddOmittedBatchesOption(CLI::App& command, uint64_t& accepted_omission_version);
 void AddLostCommitsOptions(CLI::App& command, std::string& accepted_cluster_id,
                            std::string& kept_cluster_id);
 

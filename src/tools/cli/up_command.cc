@@ -57,6 +57,7 @@ void AddUpCommand(CLI::App& app) {
                   "Seconds after which a cluster that is not ready is stopped")
       ->capture_default_str();
   AddBareMajorityFlag(command, options->accept_bare_majority);
+  AddOmittedBatchesOption(command, options->accepted_omission_version);
   AddLostCommitsOptions(command, cluster.accepted_cluster_id, cluster.kept_cluster_id);
   SetCommandAction(command, [options] { return RunLocalCluster(*options); });
 }

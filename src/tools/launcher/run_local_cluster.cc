@@ -156,6 +156,10 @@ void WriteMessage(const FileDescriptor& pipe, std::string_view message) {
 std::vector<std::string> ListNodeArguments(const UpOptions& options) {
   std::vector<std::string> arguments;
   if (options.accept_bare_majority) arguments.emplace_back("--accept-bare-majority");
+  if (options.accepted_omission_version != 0) {
+    arguments.push_back(
+        fmt::format("--accept-omitted-batches={}", options.accepted_omission_version));
+  }
   if (!options.cluster.accepted_cluster_id.empty()) {
     arguments.push_back("--accept-lost-commits=" + options.cluster.accepted_cluster_id);
     if (!options.cluster.kept_cluster_id.empty()) {

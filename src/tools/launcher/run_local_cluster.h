@@ -10,7 +10,8 @@ namespace neurocut::tools {
 struct UpOptions {
   LocalClusterOptions cluster;
   bool is_detached = false;
-  bool accept_bare_majority = false;  // See EtcdOptions.
+  bool accept_bare_majority = false;       // See EtcdOptions.
+  uint64_t accepted_omission_version = 0;  // See ControllerOptions.
   uint32_t start_timeout_seconds = 900;
 };
 
