@@ -14,12 +14,10 @@ namespace neurocut::training {
 class DesiredStateBuilder {
  public:
   // The reference arguments must outlive this object.
-  DesiredStateBuilder(const runtime::Topology& topology, Epoch epoch,
-                      const ReplicaTracker& replicas, const dataflow::RoleAssignment& roles,
-                      const CheckpointPlanner& checkpoints, const Recovery& recovery,
-                      const Administrator& admin)
-      : topology_(topology),
-        epoch_(epoch),
+  DesiredStateBuilder(Epoch epoch, const ReplicaTracker& replicas,
+                      const dataflow::RoleAssignment& roles, const CheckpointPlanner& checkpoints,
+                      const Recovery& recovery, const Administrator& admin)
+      : epoch_(epoch),
         replicas_(replicas),
         roles_(roles),
         checkpoints_(checkpoints),
@@ -34,7 +32,6 @@ class DesiredStateBuilder {
   // The members of its group from which `server` may copy deltas or a snapshot.
   std::vector<NodeId> ChooseSources(NodeId server) const;
 
-  const runtime::Topology& topology_;
   const Epoch epoch_;
   const ReplicaTracker& replicas_;
   const dataflow::RoleAssignment& roles_;
