@@ -47,13 +47,11 @@ bool Recovery::Supervise(const wire::Record& head) {
   UpdateUnverifiedSteps();
   const std::vector<PartitionId> uncovered = replicas_.ListUncoveredPartitions();
   if (uncovered.empty()) {
-    const bool was_blocked = std::exchange(is_blocked_, false);
     detail_.clear();
-    if (is_active() && HasReplayedLog(head)) {
-      detail_ = DescribeUnacceptedOmissions();
-      is_blocked_ = !detail_.empty();
-      if (is_blocked_ && !was_blocked) environment_.Log(runtime::Severity::kWarning, detail_);
-    }
+    const bool was_blocked = is_blocked();
+    omission_error_ = is_active() && HasReplayedLog(head) ? DescribeUnacceptedOmissions() : "";
+    if (is_blocked() && !was_blocked)
+      environment_.Log(runtime::Severity::kWarning, omission_error_);
     if (!is_active() && !unverified_steps_ids_.empty()) return StartRestore(head);
     if (is_restoring_) FinishRestoreIfReady(head);
     return false;
@@ -177,7 +175,7 @@ void Recovery::ResetPosition(wire::Record position, const runtime::ServerSet& vi
   next_step_.reset();
   replayed_digests_.clear();
   rejected_batches_.clear();
-  is_blocked_ = false;
+  omission_error_.clear();
   detail_.clear();
   replicas_.Reset(position_->state(), view);
   is_restoring_ = !replicas_.is_every_partition_covered();
@@ -258,7 +256,7 @@ std::optional<Recovery::ReplayStep> Recovery::FindStepAfter(Version version) con
 }
 
 Recovery::ReplayStep* Recovery::GetNextStep() {
-  if (is_blocked_) return nullptr;
+  if (is_blocked()) return nullptr;
   if (!next_step_) next_step_ = FindStepAfter(Version(position_->version()));
   if (!next_step_) {
     detail_ = "the log is incomplete after version " + std::to_string(position_->version());

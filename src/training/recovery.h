@@ -43,9 +43,9 @@ class Recovery {
   bool is_restoring() const { return is_restoring_; }
   bool is_rolling_back() const { return is_rolling_back_; }
   // Whether the replay has ended, but lacks a batch whose omission is not accepted.
-  bool is_blocked() const { return is_blocked_; }
+  bool is_blocked() const { return !omission_error_.empty(); }
   // What the cluster is waiting for, if anything.
-  const std::string& detail() const { return detail_; }
+  const std::string& detail() const { return is_blocked() ? omission_error_ : detail_; }
 
   // Starts or restarts a recovery if waiting cannot help, and ends the restore once the servers
   // have the checkpoint. Returns whether the servers' state has been reset.
@@ -116,7 +116,7 @@ class Recovery {
   std::map<uint64_t, model::Digest> replayed_digests_;  // By the version of the step.
   // The batches that the replay has rejected, with the versions of their steps as last_version.
   std::vector<LoggedBatch> rejected_batches_;
-  bool is_blocked_ = false;
+  std::string omission_error_;  // It stays set while a server is out of the view.
   // The servers' ScrubStatus.unverified_steps_id: those that need a replay, those of them that
   // the present replay started with, and those that a replay has verified.
   std::map<NodeId, uint64_t> unverified_steps_ids_;
