@@ -14,3 +14,5 @@ The released state file is one line of this format.
 **Test.** Three of the four cases in `system/test_queue_recipes.py` fail with the released example. Both reproductions pass.
 
 **Cost.** The file grows by a line for each batch, and must be on a local file system.
+
+**Since then,** [ranges of sequences](sequence-ranges.md) have replaced this recipe and its file.

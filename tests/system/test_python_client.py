@@ -1,7 +1,6 @@
 """The client in clients/python, against real clusters."""
 
 import json
-import os
 import pickle
 import shutil
 import subprocess
@@ -13,7 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
-from harness.workload import PROBE_ROWS, make_batch, make_transactions
+from harness.workload import PROBE_ROWS, make_batch
 from neurocut import Client, NeurocutError, Producer, SparseRow
 from neurocut.rows import encode_rows
 from neurocut.transport import Gateway
@@ -187,49 +186,6 @@ def test_producer_goes_on_after_an_invalid_batch_whose_response_was_lost(
     with pytest.raises(NeurocutError, match="invalid_argument"):
         producer.send_batch({"amount": "12,50"}, [0])
     assert producer.send_batch({"amount": 12.5}, [0]).sequence == 0
-
-
-@pytest.mark.parametrize("has_state_file", [False, True])
-def test_killed_consumer_loses_and_repeats_no_row(start_cluster, tmp_path, has_state_file):
-    cluster = start_cluster(servers=2, gateways=2)
-    client = Client(cluster.list_urls(), retry_timeout=TIMEOUT_SECONDS)
-    rows = make_transactions("queue", 1200)
-    labels = [index % 2 for index in range(len(rows))]
-    queue = tmp_path / "queue.jsonl"
-    lines = (json.dumps(row | {"fraud": label}) for row, label in zip(rows, labels, strict=True))
-    queue.write_text("\n".join(lines))
-    command = [sys.executable, CLIENT_DIRECTORY / "examples/consume_queue.py", queue]
-    command += ["--producer-id=queue"] + has_state_file * [f"--state-file={tmp_path / 'state'}"]
-    environment = os.environ | {
-        "PYTHONPATH": str(CLIENT_DIRECTORY),
-        "NEUROCUT_URL": ",".join(cluster.list_urls()),
-    }
-
-    def count_batches():
-        return sum(map(len, client.get_applied_sequences("queue")))
-
-    kill_count = 0
-    for batch_rows in (7, 13, 5, 11, 3, 17) if has_state_file else 6 * (10,):
-        target_count = count_batches() + 2
-        process = subprocess.Popen([*command, f"--batch-rows={batch_rows}"], env=environment)
-        try:
-            wait_until(
-                lambda p=process, n=target_count: count_batches() >= n or p.poll() is not None,
-                "the consumer makes progress",
-            )
-        finally:
-            process.kill()
-        kill_count += process.wait() < 0
-    assert kill_count > 0
-    subprocess.run([*command, "--batch-rows=10"], env=environment, check=True)
-
-    assert client.get_applied_sequences("queue") == [range(count_batches())]
-    assert cluster.get_gateway().get_status()["applied_rows"] == len(rows)
-    if not has_state_file:
-        # Other content under any of these sequences would be a conflict.
-        for sequence, offset in enumerate(range(0, len(rows), 10)):
-            batch = rows[offset : offset + 10], labels[offset : offset + 10]
-            assert client.train_batch("queue", sequence, *batch).is_duplicate
 
 
 def test_installs_from_a_wheel_and_from_a_git_url(tmp_path):

@@ -1,132 +1,163 @@
-"""Trains on a queue of labelled rows, and resumes after a crash with no row lost or repeated.
+"""Trains on one partition of a queue, with no row lost or repeated and no state of its own.
 
-A JSON Lines file stands in for one partition of the queue: a row's offset is its line index.
+The offsets are the sequences, so the cluster commits them with the rows. Any number of these
+processes may run at once, and each may be killed or paused at any time.
+
+A JSON Lines file stands in for the partition. A message's offset is its line index, and a blank
+line is an offset without a message, like a transaction marker or a compacted message.
 """
 
 import argparse
-import contextlib
 import itertools
 import json
-import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, BinaryIO
 
-from neurocut import Client, Producer
+from neurocut import Client, NeurocutError
 
 LABEL_FIELD = "fraud"
+END_OFFSET = 2**63 - 1
+# Another consumer has applied some of the offsets, or a rollback has happened.
+OUTDATED_PLAN_CODES = frozenset({"batch_conflict", "batch_content_unknown", "batch_rolled_back"})
 
 
-def read_queue(queue: Path, offset: int, max_count: int) -> tuple[list[dict[str, Any]], list[int]]:
-    """Returns the rows from `offset` on, and their labels."""
-    with queue.open("rb") as lines:
-        rows = [json.loads(line) for line in itertools.islice(lines, offset, offset + max_count)]
-    return rows, [row.pop(LABEL_FIELD) for row in rows]
+@dataclass(frozen=True)
+class Plan:
+    """What remains to be done at `version`."""
+
+    version: int
+    next_offset: int
+    # The offsets that the model may lack, each with the first generation that has not used them.
+    undone_offsets: dict[range, int]
+    is_exact: bool
 
 
-def consume_full_batches(client: Client, producer_id: str, queue: Path, batch_rows: int) -> None:
-    """Needs no state of its own, but `batch_rows` must never change for `producer_id`."""
-    producer = Producer(client, producer_id)
-    while True:
-        rows, labels = read_queue(queue, producer.next_sequence * batch_rows, batch_rows)
-        if len(rows) < batch_rows:
-            return
-        producer.send_batch(rows, labels)
+def subtract_ranges(ranges: Iterable[range], removed: Iterable[range]) -> list[range]:
+    holes = sorted(removed, key=lambda hole: hole.start)
+    parts = []
+    for offsets in ranges:
+        start = offsets.start
+        for hole in holes:
+            parts.append(range(start, min(hole.start, offsets.stop)))
+            start = max(start, hole.stop)
+        parts.append(range(start, offsets.stop))
+    return [part for part in parts if part]
 
 
-class BatchJournal:
-    """An append-only local file with a line `[sequence, offset, row_count]` for each batch.
+class Consumer:
+    """A sequence stays applied after a rollback, so undone offsets go to the next generation.
 
-    The first line of a sequence decides its rows, so a consumer that was paused cannot change a
-    batch of its successor.
+    Each generation is a producer. Generation 0 has every offset that was ever consumed.
     """
 
-    def __init__(self, file: BinaryIO) -> None:
-        self._file = file
-        self._read_position = 0
-        self._offsets: dict[int, range] = {}
-        self._max_sequence = -1
-        self._read_new_lines()
+    def __init__(self, client: Client, name: str, queue: Path, batch_rows: int) -> None:
+        self._client = client
+        self._name = name
+        self._queue = queue
+        self._batch_rows = batch_rows
 
-    def find_offsets(self, sequence: int) -> range | None:
-        return self._offsets.get(sequence)
+    def get_producer_id(self, generation: int) -> str:
+        return f"{self._name}/offsets/{generation}"
 
-    def has_later_sequence(self, sequence: int) -> bool:
-        return self._max_sequence > sequence
+    def fetch_plan(self) -> Plan:
+        first_state = state = self._client.get_producer(self.get_producer_id(0))
+        pending, uncertain = state.ranges, []
+        undone_offsets: dict[range, int] = {}
+        for generation in itertools.count(1):
+            uncertain += state.possibly_rolled_back_ranges
+            undone = state.rolled_back_ranges + state.possibly_rolled_back_ranges
+            pending = subtract_ranges(pending, subtract_ranges(state.ranges, undone))
+            if not pending:
+                break
+            state = self._client.get_producer(self.get_producer_id(generation))
+            undone_offsets |= dict.fromkeys(subtract_ranges(pending, state.ranges), generation)
+            pending = subtract_ranges(pending, undone_offsets)
+        next_offset = first_state.ranges[0].stop if first_state.ranges else 0
+        is_exact = subtract_ranges(undone_offsets, uncertain) == list(undone_offsets)
+        return Plan(first_state.version, next_offset, undone_offsets, is_exact)
 
-    def propose_offsets(self, sequence: int, offsets: range) -> range:
-        """Returns the durable offsets of `sequence`, which another process may have chosen."""
-        # The leading line break ends whatever an interrupted write has left.
-        self._file.write(f"\n{json.dumps([sequence, offsets.start, len(offsets)])}".encode())
-        self._read_new_lines()
-        return self._offsets[sequence]
+    def read_lines(self, offsets: range) -> Iterator[bytes]:
+        """Yields the complete lines among `offsets`."""
+        with self._queue.open("rb") as file:
+            lines = itertools.takewhile(lambda line: line.endswith(b"\n"), file)
+            if sum(1 for _ in itertools.islice(lines, offsets.start)) < offsets.start:
+                raise SystemExit(f"the queue ends before offset {offsets.start}; was it recreated?")
+            yield from itertools.islice(lines, offsets.stop - offsets.start)
 
-    def _read_new_lines(self) -> None:
-        self._file.seek(self._read_position)
-        content = self._file.read()
-        os.fsync(self._file.fileno())
-        # The last line may be incomplete, so the next call reads it again.
-        self._read_position += max(content.rfind(b"\n"), 0)
-        for line in content.splitlines():
-            with contextlib.suppress(json.JSONDecodeError):
-                sequence, offset, row_count = json.loads(line.decode(errors="replace"))
-                self._offsets.setdefault(sequence, range(offset, offset + row_count))
-                self._max_sequence = max(self._max_sequence, sequence)
-
-
-@contextlib.contextmanager
-def open_journal(path: Path) -> Iterator[BatchJournal]:
-    with path.open("a+b", buffering=0) as file:
-        descriptor = os.open(path.parent, os.O_RDONLY)
-        os.fsync(descriptor)
-        os.close(descriptor)
-        yield BatchJournal(file)
-
-
-def choose_offsets(
-    journal: BatchJournal, sequence: int, queue: Path, max_batch_rows: int
-) -> range | None:
-    """Returns None if `sequence` is new and the queue has no further row."""
-    if offsets := journal.find_offsets(sequence):
-        return offsets
-    previous_offsets = journal.find_offsets(sequence - 1) if sequence > 0 else range(0)
-    if previous_offsets is None or journal.has_later_sequence(sequence):
-        raise SystemExit(
-            f"the cluster needs sequence {sequence}, but the state file lacks its offsets; "
-            "the file is older than the cluster, incomplete, or of another producer id"
+    def send_lines(self, generation: int, offsets: range, lines: list[bytes], plan: Plan) -> None:
+        rows = [json.loads(line) for line in lines if line.strip()]
+        labels = [row.pop(LABEL_FIELD) for row in rows]
+        self._client.train_batch(
+            self.get_producer_id(generation),
+            offsets.start,
+            rows,
+            labels,
+            last_sequence=offsets[-1],
+            no_rollback_after=plan.version,
         )
-    start = previous_offsets.stop
-    row_count = len(read_queue(queue, start, max_batch_rows)[0])
-    return journal.propose_offsets(sequence, range(start, start + row_count)) if row_count else None
 
+    def consume_offsets(self, generation: int, offsets: range, plan: Plan) -> int:
+        """Returns the first offset that the queue does not have, or else `offsets.stop`."""
+        start, remaining_lines = offsets.start, self.read_lines(offsets)
+        while lines := list(itertools.islice(remaining_lines, self._batch_rows)):
+            self.send_lines(generation, range(start, start + len(lines)), lines, plan)
+            start += len(lines)
+        return start
 
-def consume_available_rows(
-    client: Client, producer_id: str, queue: Path, max_batch_rows: int, state_file: Path
-) -> None:
-    """Sends batches of any size. The cluster gives the next sequence, and the file its rows."""
-    # The journal is read second, so that it has every sequence that the cluster has listed.
-    producer = Producer(client, producer_id)
-    with open_journal(state_file) as journal:
-        while offsets := choose_offsets(journal, producer.next_sequence, queue, max_batch_rows):
-            rows, labels = read_queue(queue, offsets.start, len(offsets))
-            if len(rows) != len(offsets):
-                raise SystemExit(f"the queue lacks rows of sequence {producer.next_sequence}")
-            producer.send_batch(rows, labels)
+    def resolve_rollback(self, plan: Plan, action: str | None) -> None:
+        listing = ", ".join(f"{item.start}-{item[-1]}" for item in plan.undone_offsets)
+        if action != "skip" and not plan.is_exact:
+            raise SystemExit(f"a rollback may have undone the offsets {listing}; use --undone=skip")
+        if action is None:
+            raise SystemExit(
+                f"a rollback has undone the offsets {listing}; use --undone=replay or --undone=skip"
+            )
+        for offsets, generation in plan.undone_offsets.items():
+            if action == "skip":
+                self.send_lines(generation, offsets, [], plan)
+            elif self.consume_offsets(generation, offsets, plan) != offsets.stop:
+                raise SystemExit(f"the queue ends before offset {offsets[-1]}; was it recreated?")
+
+    def consume_queue(self, first_offset: int | None, undone_action: str | None) -> None:
+        """`undone_action` applies only to the offsets that are undone at the start."""
+        plan = first_plan = self.fetch_plan()
+        is_new = plan.next_offset == 0 and first_offset is None
+        if is_new and self._client.get_applied_sequences(self._name):
+            raise SystemExit(
+                f"the producer {self._name!r} has numbered batches, whose offsets the cluster does "
+                "not know; give --first-offset"
+            )
+        while True:
+            try:
+                if subtract_ranges(plan.undone_offsets, first_plan.undone_offsets):
+                    undone_action = None
+                if plan.undone_offsets:
+                    self.resolve_rollback(plan, undone_action)
+                start = max(plan.next_offset, first_offset or 0)
+                if start > plan.next_offset:
+                    self.send_lines(0, range(plan.next_offset, start), [], plan)
+                self.consume_offsets(0, range(start, END_OFFSET), plan)
+                return
+            except NeurocutError as error:
+                if error.code not in OUTDATED_PLAN_CODES:
+                    raise
+            plan = self.fetch_plan()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("queue", type=Path)
-    parser.add_argument("--producer-id", required=True)
+    parser.add_argument("--producer-id", required=True, help="the prefix of its producers' ids")
     parser.add_argument("--batch-rows", type=int, default=100)
-    parser.add_argument("--state-file", type=Path, help="permits batches of any size")
+    parser.add_argument("--first-offset", type=int, help="skips all earlier offsets")
+    parser.add_argument("--undone", choices=["replay", "skip"], help="resolves a rollback")
     options = parser.parse_args()
+    if options.batch_rows < 1:
+        parser.error(f"--batch-rows must be positive, but is {options.batch_rows}")
     with Client() as client:
-        arguments = (client, options.producer_id, options.queue, options.batch_rows)
-        if options.state_file:
-            consume_available_rows(*arguments, options.state_file)
-        else:
-            consume_full_batches(*arguments)
+        consumer = Consumer(client, options.producer_id, options.queue, options.batch_rows)
+        consumer.consume_queue(options.first_offset, options.undone)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """Client for the gateways of a neurocut cluster."""
 
-from neurocut.client import Acknowledgement, Client, Scores
+from neurocut.client import Acknowledgement, Client, ProducerState, Scores
 from neurocut.errors import ClusterChangedWarning, NeurocutError
 from neurocut.producer import Producer
 from neurocut.rows import Rows, SparseRow
@@ -11,6 +11,7 @@ __all__ = [
     "ClusterChangedWarning",
     "NeurocutError",
     "Producer",
+    "ProducerState",
     "Rows",
     "Scores",
     "SparseRow",

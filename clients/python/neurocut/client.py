@@ -50,6 +50,22 @@ class Acknowledgement:
     cluster_id: str = ""
 
 
+@dataclass(frozen=True)
+class ProducerState:
+    """A producer's sequences at `version`. Each list is ascending.
+
+    Attributes:
+        ranges: The applied sequences, including those that a rollback has undone.
+        rolled_back_ranges: Those that the model lacks because of a rollback.
+        possibly_rolled_back_ranges: Those of which the cluster cannot tell.
+    """
+
+    version: int
+    ranges: list[range]
+    rolled_back_ranges: list[range]
+    possibly_rolled_back_ranges: list[range]
+
+
 def encode_json(document: object) -> bytes:
     return json.dumps(document, separators=(",", ":"), allow_nan=False).encode()
 
@@ -144,6 +160,8 @@ class Client:
         rows: Rows,
         labels: Iterable[object],
         *,
+        last_sequence: int | None = None,
+        no_rollback_after: int | None = None,
         return_scores: bool = False,
     ) -> Acknowledgement:
         """Applies up to 10,000 rows with labels 0 or 1. Repeating the same call is always safe.
@@ -152,12 +170,20 @@ class Client:
         "batch_content_unknown" if the cluster can no longer compare the content, and
         "batch_rolled_back" if a rollback has undone this content. It raises
         "label_run_exceeded" if the cluster would learn too many consecutive rows of one label.
+
+        With `last_sequence`, the batch claims every sequence up to that one, and may have no rows.
+        If it overlaps another applied batch, it applies nothing and raises one of the first two.
+        It also raises "batch_conflict" if a rollback has a version above `no_rollback_after`.
         """
         body = self._encode_rows(rows) | {
             "producer_id": producer_id,
             "sequence": convert_value("sequence", sequence),
             "labels": [convert_value("labels", label) for label in labels],
             "return_scores": return_scores,
+        }
+        options = {"last_sequence": last_sequence, "no_rollback_after": no_rollback_after}
+        body |= {
+            key: convert_value(key, value) for key, value in options.items() if value is not None
         }
         reply = self._send_request(
             "/v1/train", encode_json(body), TRAIN_TIMEOUT_SECONDS, needs_same_cluster=True
@@ -174,10 +200,18 @@ class Client:
 
     def get_applied_sequences(self, producer_id: str) -> list[range]:
         """Returns ascending ranges that include every batch acknowledged so far."""
+        return self.get_producer(producer_id).ranges
+
+    def get_producer(self, producer_id: str) -> ProducerState:
+        """Returns a state that includes every batch and rollback acknowledged so far."""
         reply = self._send_request(
             "/v1/producers/" + quote(producer_id, safe=""), needs_same_cluster=True
         )
-        return [range(item["first"], item["last"] + 1) for item in reply["ranges"]]
+        ranges, undone, possibly_undone = (
+            [range(item["first"], item["last"] + 1) for item in reply[key]]
+            for key in ("ranges", "rolled_back_ranges", "possibly_rolled_back_ranges")
+        )
+        return ProducerState(reply["version"], ranges, undone, possibly_undone)
 
     def get_model(self) -> dict[str, Any]:
         """Returns the body of GET /v1/model."""
