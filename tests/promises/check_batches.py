@@ -20,6 +20,8 @@ def is_first_acknowledgement(operation):
 
 def has_same_content(left, right, model):
     """Two seeds can give equal content, such as one row without inputs."""
+    if left.sequences != right.sequences:
+        return False
     if left.content_seed == right.content_seed:
         return True
     first, second = generate_content(left.content_seed), generate_content(right.content_seed)
@@ -74,7 +76,7 @@ def check_applied_batch(requests, ack, timeline, model, report):
 
 
 def check_conflict(request, acks, model, report):
-    """`acks` maps the applied sequences of the request's producer to acknowledgements."""
+    """`acks` maps the first sequences of the request's producer to acknowledgements."""
     if ack := acks.get(request.options["sequence"]):
         if is_content_unknown(request):
             last_ack = max(
@@ -83,6 +85,8 @@ def check_conflict(request, acks, model, report):
             is_justified = ack is not last_ack
         else:
             is_justified = not has_same_content(request, ack, model)
+    elif any(request.sequences & ack.sequences for ack in acks.values()):
+        is_justified = True
     else:
         is_justified = (
             request.options.get("only_if_first")
@@ -94,7 +98,10 @@ def check_conflict(request, acks, model, report):
 
 def check_producer_ranges(operation, acks, report):
     expected = {
-        sequence for sequence, ack in acks.items() if get_applied_version(ack) <= operation.version
+        sequence
+        for ack in acks.values()
+        if get_applied_version(ack) <= operation.version
+        for sequence in ack.sequences
     }
     actual = {
         sequence
@@ -103,16 +110,23 @@ def check_producer_ranges(operation, acks, report):
     }
     details = {"missing": expected - actual, "unexpected": actual - expected}
     report.check_rule(Rule.PRODUCER_RANGES, actual == expected, operation, **details)
+    # The workload has no rollbacks.
+    for key in "rolled_back_ranges", "possibly_rolled_back_ranges":
+        report.check_rule(Rule.PRODUCER_RANGES, not operation.response.get(key), operation)
 
 
 def check_batches(operations, timelines, model, report):
     """Returns the steps: for each version, one acknowledgement of each batch that it applied."""
     training = [operation for operation in operations if operation.route == "train"]
     steps, acks_by_producer = defaultdict(list), defaultdict(dict)
+    applied_sequences = defaultdict(set)  # By producer.
     batches = group_operations(training, lambda operation: operation.batch_id)
     for (producer_id, sequence), requests in batches.items():
         if ack := next(filter(get_applied_version, requests), None):
             check_applied_batch(requests, ack, timelines[ack.client_index], model, report)
+            repeated = applied_sequences[producer_id] & ack.sequences
+            report.check_rule(Rule.EXACTLY_ONCE, not repeated, ack, repeated_sequences=repeated)
+            applied_sequences[producer_id] |= ack.sequences
             acks_by_producer[producer_id][sequence] = ack
             steps[get_applied_version(ack)].append(ack)
     for operation in operations:

@@ -7,6 +7,10 @@ from dataclasses import dataclass, field
 NO_RESPONSE = 0
 
 
+def get_claimed_sequences(options):
+    return set(range(options["sequence"], options.get("last_sequence", options["sequence"]) + 1))
+
+
 @dataclass(eq=False)
 class Operation:
     """One HTTP request and its response."""
@@ -31,6 +35,10 @@ class Operation:
     @property
     def batch_id(self):
         return self.options["producer_id"], self.options["sequence"]
+
+    @property
+    def sequences(self):
+        return get_claimed_sequences(self.options)
 
     def __str__(self):
         return json.dumps(vars(self), separators=(",", ":"))

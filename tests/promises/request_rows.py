@@ -6,6 +6,7 @@ from dataclasses import dataclass
 # These match model.toml.
 INPUT_COUNT = 600
 CATEGORY_COUNTS = {"customer": 400, "terminal": 60, "country": 8}
+EMPTY_CONTENT_SEED = -1
 
 
 @dataclass(frozen=True)
@@ -35,6 +36,8 @@ def generate_inputs(generator, input_count):
 
 def generate_content(seed):
     """3% of seeds give an invalid last row, and 3% a row near the model's work limit."""
+    if seed == EMPTY_CONTENT_SEED:
+        return Content("transactions", [], [], is_valid=True)
     generator = random.Random(seed)
     row_count = generator.choice([1, 1, 1, 2, 3, 5, 12])
     if generator.random() < 0.002:

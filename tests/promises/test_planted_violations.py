@@ -84,6 +84,16 @@ def acknowledge_conflicting_content(operations):
     append_duplicate(operations).content_seed += 1
 
 
+def acknowledge_overlapping_range(operations):
+    original = find_first_acknowledgement(operations)
+    original.options["last_sequence"] = original.options["sequence"] + 20_000
+    append_copy(operations, original).options["sequence"] += 10_000
+
+
+def acknowledge_other_range_as_duplicate(operations):
+    append_duplicate(operations).options["last_sequence"] = 10_000
+
+
 def drop_applied_version_early(operations):
     append_duplicate(operations).response["applied_version"] = None
 
@@ -200,6 +210,8 @@ PLANTED_VIOLATIONS = {
     acknowledge_batch_twice: {Rule.EXACTLY_ONCE},
     report_second_applied_version: {Rule.EXACTLY_ONCE},
     acknowledge_conflicting_content: {Rule.EXACTLY_ONCE},
+    acknowledge_overlapping_range: {Rule.EXACTLY_ONCE},
+    acknowledge_other_range_as_duplicate: {Rule.EXACTLY_ONCE},
     drop_applied_version_early: {Rule.IDEMPOTENCY},
     forget_content_early: {Rule.IDEMPOTENCY},
     apply_refused_batch: {Rule.REFUSAL},

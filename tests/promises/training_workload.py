@@ -4,8 +4,9 @@ import asyncio
 import itertools
 from dataclasses import dataclass
 
-from history_file import Operation
+from history_file import Operation, get_claimed_sequences
 from recording_client import DEFAULT_TIMEOUT_SECONDS
+from request_rows import EMPTY_CONTENT_SEED
 
 # Abandoned batches leave gaps, and a producer may have at most 4,096 ranges.
 SEQUENCES_PER_PRODUCER = 200
@@ -47,6 +48,7 @@ class TrainingWorkload:
             self._send_concurrent_conflicts: 1,
             self._resend_acknowledged_batch: 3,
             self._send_concurrent_first_batches: 0.4,
+            self._send_overlapping_ranges: 0.6,
         }
         await self._generator.choices(list(weights), list(weights.values()))[0]()
 
@@ -64,10 +66,18 @@ class TrainingWorkload:
         if operation.status != 200:
             return False
         ranges = operation.response["ranges"]
+        batches = self._batches_by_producer[producer_id]
+        acknowledged_sequences = set().union(
+            *(
+                get_claimed_sequences(batch.options)
+                for batch in batches.values()
+                if batch.applied_seed is not None
+            )
+        )
         resends = [
             self._send_batch(batch, content_seed)
-            for sequence, batch in self._batches_by_producer[producer_id].items()
-            if batch.applied_seed is None
+            for sequence, batch in batches.items()
+            if sequence not in acknowledged_sequences
             and any(bounds["first"] <= sequence <= bounds["last"] for bounds in ranges)
             for content_seed in batch.content_seeds
         ]
@@ -141,6 +151,19 @@ class TrainingWorkload:
             self._create_batch(producer_id=producer_id, sequence=sequence, only_if_first=True)
             for sequence in range(3)
         ]
+        await asyncio.gather(*(self._retry_batch(batch, *batch.content_seeds) for batch in batches))
+
+    async def _send_overlapping_ranges(self):
+        producer_id = f"{self._producer_prefix}/ranges-{len(self._batches_by_producer)}"
+        batches = [
+            self._create_batch(
+                producer_id=producer_id,
+                sequence=sequence,
+                last_sequence=sequence + self._generator.randrange(6),
+            )
+            for sequence in self._generator.sample(range(12), 4)
+        ]
+        batches[0].content_seeds = [EMPTY_CONTENT_SEED]
         await asyncio.gather(*(self._retry_batch(batch, *batch.content_seeds) for batch in batches))
 
     async def _resend_acknowledged_batch(self):
