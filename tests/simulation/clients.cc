@@ -9,6 +9,7 @@ namespace neurocut::simulation {
 namespace {
 
 constexpr Duration kStatusPollInterval = 200ms;
+constexpr uint64_t kRangeLength = 4;
 
 }  // namespace
 
@@ -31,17 +32,29 @@ void Clients::AddProducer(const ProducerOptions& options) {
   ProduceBatch(producers_.emplace_back(fmt::format("producer-{}", producers_.size()), options));
 }
 
-runtime::TrainRequest Clients::MakeBatch(const Producer& producer, uint64_t sequence) {
+runtime::TrainRequest Clients::MakeBatch(const Producer& producer, uint64_t index) {
   Random& random = scheduler_.random();
   const model::LabelledRows rows =
       MakeRandomRows(settings_, 1 + random.DrawBelow(producer.options.max_row_count), random);
-  runtime::TrainRequest request{producer.id, sequence, rows.rows.Encode(),
+  runtime::TrainRequest request{producer.id, index, rows.rows.Encode(),
                                 std::string(rows.labels.begin(), rows.labels.end()),
                                 random.DrawBool(0.8)};
   if (random.DrawBool(producer.options.heavy_row_probability)) {
     request.rows += MakeHeavyRow(settings_).Encode();
     request.labels.push_back(1);
   }
+  if (!producer.options.has_ranges) return request;
+  request.sequence = index * kRangeLength;
+  request.last_sequence = request.sequence + kRangeLength - 1;
+  if (random.DrawBool(0.3)) request.rows = request.labels = "";
+  return request;
+}
+
+runtime::TrainRequest Clients::MakeConflictingBatch(const Producer& producer, uint64_t index) {
+  runtime::TrainRequest request = MakeBatch(producer, index);
+  if (!producer.options.has_ranges) return request;
+  request.sequence += scheduler_.random().DrawBelow(kRangeLength);
+  request.last_sequence = request.sequence + scheduler_.random().DrawBelow(kRangeLength + 1);
   return request;
 }
 
@@ -55,13 +68,14 @@ void Clients::ProduceBatch(Producer& producer) {
       return SendUntilAnswered(producer, scheduler_.DrawElement(producer.batches));
     }
     // Swapping each pair of sequences opens and closes gaps in the applied batch table.
-    const runtime::TrainRequest request = MakeBatch(producer, producer.batches.size() ^ 1);
+    const uint64_t index = producer.batches.size() ^ 1;
+    const runtime::TrainRequest request = MakeBatch(producer, index);
     producer.batches.push_back(request);
     if (random.DrawBool(options.conflict_probability)) {
-      SendBatch(MakeBatch(producer, request.sequence), [](bool) {});
+      SendBatch(MakeConflictingBatch(producer, index), [](bool) {});
     }
     if (random.DrawBool(options.concurrent_resend_probability)) SendBatch(request, [](bool) {});
-    if (random.DrawBool(0.05)) QueryProducer(producer.id);
+    if (random.DrawBool(options.has_ranges ? 0.5 : 0.05)) QueryProducer(producer.id);
     SendUntilAnswered(producer, request);
   });
 }

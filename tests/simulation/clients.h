@@ -17,6 +17,8 @@ struct ProducerOptions {
   double conflict_probability = 0.05;          // Other content is sent under the same id.
   double duplicate_probability = 0.1;          // An earlier batch is sent again.
   double heavy_row_probability = 0.05;         // The batch has MakeHeavyRow.
+  // Batches claim ranges and may have no rows. A conflicting one overlaps up to two others.
+  bool has_ranges = false;
 };
 
 // Counts since the last TakeCounters.
@@ -67,7 +69,8 @@ class Clients {
   };
 
   NodeId DrawGateway();
-  runtime::TrainRequest MakeBatch(const Producer& producer, uint64_t sequence);
+  runtime::TrainRequest MakeBatch(const Producer& producer, uint64_t index);
+  runtime::TrainRequest MakeConflictingBatch(const Producer& producer, uint64_t index);
   void ProduceBatch(Producer& producer);
   void SendUntilAnswered(Producer& producer, const runtime::TrainRequest& request);
   void QueryProducer(const std::string& producer_id);

@@ -68,6 +68,20 @@ void HistoryChecker::OnDecision(const wire::Decision& decision, bool /*is_late*/
                       step_index_});
 }
 
+HistoryChecker::Content& HistoryChecker::GetContent(const wire::Batch& batch) {
+  return contents_[{{batch.producer_id(), batch.sequence()},
+                    std::max(batch.sequence(), batch.last_sequence()),
+                    batch.rows(),
+                    batch.labels()}];
+}
+
+HistoryChecker::Content& HistoryChecker::GetContent(const runtime::TrainRequest& request) {
+  return contents_[{{request.producer_id, request.sequence},
+                    request.last_sequence.value_or(request.sequence),
+                    request.rows,
+                    request.labels}];
+}
+
 bool HistoryChecker::IsOverBudget(const std::vector<reference::ReferenceRowResult>& rows) const {
   uint64_t visit_count = 0;
   for (const reference::ReferenceRowResult& row : rows) visit_count += row.visit_count;
@@ -99,8 +113,7 @@ void HistoryChecker::ApplyRecord(const wire::Record& record) {
       // The budget is no part of the model, so the reference would apply such a batch.
       if (is_rejected &&
           (allows_any_rejection_ || IsOverBudget(reference_->Score(rows.back().rows)))) {
-        contents_[{{batch.producer_id(), batch.sequence()}, batch.rows(), batch.labels()}]
-            .was_rejected = true;
+        GetContent(batch).was_rejected = true;
         rows.pop_back();
       } else {
         batches.emplace_back(batch, is_rejected);
@@ -151,7 +164,7 @@ void HistoryChecker::RestoreCommit(const Commit& commit) {
 void HistoryChecker::ApplyBatch(const wire::Batch& batch,
                                 const reference::ReferenceBatchResult& result, bool is_rejected) {
   const BatchId id(batch.producer_id(), batch.sequence());
-  Content& content = contents_[{id, batch.rows(), batch.labels()}];
+  Content& content = GetContent(batch);
   scheduler_.Expect(is_rejected == (result.is_rejected || IsOverBudget(result.rows)),
                     "the reference disagrees on whether batch {}/{} is over the work limit",
                     id.first, id.second);
@@ -162,8 +175,11 @@ void HistoryChecker::ApplyBatch(const wire::Batch& batch,
     content.was_rejected = true;
     return;
   }
-  scheduler_.Expect(applied_.emplace(id, Version(decision_.record().version())).second,
-                    "batch {}/{} was applied twice", id.first, id.second);
+  for (BatchId claimed = id; claimed.second <= std::max(id.second, batch.last_sequence());
+       ++claimed.second) {
+    scheduler_.Expect(applied_.emplace(claimed, Version(decision_.record().version())).second,
+                      "batch {}/{} was applied twice", id.first, claimed.second);
+  }
   scheduler_.Expect(content.unrefused_request_count != 0,
                     "batch {}/{} was applied although it was refused or never sent", id.first,
                     id.second);
@@ -199,14 +215,13 @@ const HistoryChecker::Commit* HistoryChecker::CheckVersion(Version version, Vers
 }
 
 void HistoryChecker::ObserveTrainRequest(const runtime::TrainRequest& request) {
-  ++contents_[{{request.producer_id, request.sequence}, request.rows, request.labels}]
-        .unrefused_request_count;
+  ++GetContent(request).unrefused_request_count;
 }
 
 void HistoryChecker::CheckTrainReply(const runtime::TrainRequest& request, Version floor,
                                      const StatusOr<runtime::TrainReply>& reply) {
   const BatchId id(request.producer_id, request.sequence);
-  Content& content = contents_[{id, request.rows, request.labels}];
+  Content& content = GetContent(request);
   const auto expect = [&](bool condition, std::string_view problem) {
     scheduler_.Expect(condition, "batch {}/{} {}", id.first, id.second, problem);
   };
@@ -234,7 +249,10 @@ void HistoryChecker::CheckTrainReply(const runtime::TrainRequest& request, Versi
                       "was reported as rolled back, but is not");
       }
       expect(GetErrorName(reply.status()).empty(), "lost its idempotency record early");
-      expect(applied_.contains(id) && !content.applied_version, "got a false conflict");
+      expect(applied_.lower_bound(id) !=
+                     applied_.upper_bound({id.first, request.last_sequence.value_or(id.second)}) &&
+                 !content.applied_version,
+             "got a false conflict");
       break;
     case StatusCode::kOutOfRange:
       expect(content.was_rejected, "got limit_exceeded, but no record rejects it");
@@ -302,9 +320,13 @@ void HistoryChecker::CheckProducerReply(const std::string& producer_id, Version 
   for (auto entry = applied_.lower_bound({producer_id, 0});
        entry != applied_.end() && entry->first.first == producer_id; ++entry) {
     const uint64_t sequence = entry->first.second;
-    const bool is_listed = std::ranges::any_of(reply.ranges, [&](const wire::SequenceRange& range) {
+    const auto has_sequence = [sequence](const wire::SequenceRange& range) {
       return range.first() <= sequence && sequence <= range.last();
-    });
+    };
+    const bool is_listed = std::ranges::any_of(reply.ranges, has_sequence);
+    scheduler_.Expect(std::ranges::any_of(reply.rolled_back_ranges, has_sequence) ==
+                          (is_listed && IsUndone(entry->second, *commit)),
+                      "the rolled_back_ranges of {} are wrong for {}", producer_id, sequence);
     unmatched_count -= is_listed ? 1 : 0;
     if (is_listed) undone_flags.insert(IsUndone(entry->second, *commit));
     scheduler_.Expect(is_listed || entry->second > reply.version,
@@ -312,6 +334,8 @@ void HistoryChecker::CheckProducerReply(const std::string& producer_id, Version 
   }
   scheduler_.Expect(unmatched_count == 0, "the ranges of {} list a sequence that was not applied",
                     producer_id);
+  scheduler_.Expect(reply.possibly_rolled_back_ranges.empty(),
+                    "the rolled_back_ranges of {} are not exact", producer_id);
   auto expected =
       undone_flags.contains(true) ? wire::ProducerState::ALL : wire::ProducerState::NONE;
   if (undone_flags.size() == 2) expected = wire::ProducerState::SOME;

@@ -57,7 +57,8 @@ class HistoryChecker final : public Observer {
 
  private:
   using BatchId = std::pair<std::string, uint64_t>;
-  using ContentKey = std::tuple<BatchId, std::string, std::string>;  // With rows and labels.
+  // With the last sequence, the rows and the labels.
+  using ContentKey = std::tuple<BatchId, uint64_t, std::string, std::string>;
   struct Content {
     uint32_t unrefused_request_count = 0;
     bool was_rejected = false;
@@ -78,6 +79,8 @@ class HistoryChecker final : public Observer {
     wire::TrainingRates rates;
   };
 
+  Content& GetContent(const wire::Batch& batch);
+  Content& GetContent(const runtime::TrainRequest& request);
   bool IsOverBudget(const std::vector<reference::ReferenceRowResult>& rows) const;
   void ApplyRecord(const wire::Record& record);
   void ApplyAdminAction(const wire::AdminAction& action);
@@ -102,7 +105,7 @@ class HistoryChecker final : public Observer {
 
   std::map<runtime::SegmentKey, wire::Segment> proposed_segments_;
   std::map<ContentKey, Content> contents_;
-  std::map<BatchId, Version> applied_;
+  std::map<BatchId, Version> applied_;  // Has each sequence of a range.
   uint64_t applied_row_count_ = 0;
   std::vector<Commit> commits_;  // From the initial version on.
   std::vector<Step> steps_;

@@ -53,6 +53,16 @@ TEST(RandomFaultsTest, FixedSeedsWithAdminActionsKeepThePromises) {
     EXPECT_TRUE(branches.contains(branch)) << branch;
 }
 
+TEST(RandomFaultsTest, FixedSeedsWithSequenceRangesKeepThePromises) {
+  std::vector<RunResult> results(12);
+  ThreadPool(CountAvailableCores()).RunTasks(results.size(), [&](size_t index, size_t /*thread*/) {
+    results[index] = RunSeed(index + 1, {.has_admin_actions = true, .has_ranges = true});
+  });
+  for (size_t index = 0; index < results.size(); ++index) {
+    EXPECT_EQ(results[index].failure, "") << "simulate --admin --ranges --seed " << index + 1;
+  }
+}
+
 TEST(RandomFaultsTest, ThousandServersKeepThePromises) {
   EXPECT_EQ(RunSeed(1, {.shape = std::pair(100, 10), .has_partial_faults = false}).failure, "");
 }

@@ -220,6 +220,10 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
 
   // Wide passes and large models cost the simulator more.
   AddClients(simulation, is_model_large ? 8 : 1 + static_cast<int>(cluster.partition_count) / 4);
+  if (options.has_ranges) {
+    simulation.clients.AddProducer(
+        {.interval = 300ms, .conflict_probability = 0.5, .has_ranges = true});
+  }
   const Duration fault_duration = scheduler.DrawDuration(12s, 48s);
   if (scheduler.random().DrawBool(0.3)) {
     ToggleTraining(simulation, true, scheduler.now() + fault_duration);

@@ -28,6 +28,7 @@ struct RunOptions {
   // Adds random admin actions during the random and the partial faults, and a rollback to the
   // oldest snapshot between those.
   bool has_admin_actions = false;
+  bool has_ranges = false;  // Adds a producer with ProducerOptions::has_ranges.
   NoiseExtent noise = NoiseExtent::kNone;
   // Called before the first event.
   std::function<void(Simulation&)> plant_bug;
