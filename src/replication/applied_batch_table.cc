@@ -286,7 +286,9 @@ void AppliedBatchTable::OmitBatch(const wire::Batch& batch, uint32_t elapsed_sec
   if (!IsApplied(batch)) return;
   AppliedProducer& producer = MakeResident(batch.producer_id());
   CountRanges(producer, -1);
-  producer.RemoveSequences(GetClaimedSequences(batch));
+  SequenceRange sequences = GetClaimedSequences(batch);
+  sequences.last = std::max(sequences.last, learned_rows_.OmitBatch(batch));
+  producer.RemoveSequences(sequences);
   CountRanges(producer, 1);
   // A range with another first sequence may apply these sequences again. This record hides the
   // omitted batch's, which would then acknowledge its resend.

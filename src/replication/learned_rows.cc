@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
 #include <ranges>
 
 #include "base/bytes.h"
@@ -38,9 +39,10 @@ StatusOr<LearnedRows> LearnedRows::FromSnapshot(const wire::LearnedRowsSnapshot&
                                                 std::deque<Page> pages, LearnedRowLimits limits) {
   auto stream_groups = CopyArray<RowGroup>(snapshot.stream_groups());
   auto expired_groups = CopyArray<RowGroup>(snapshot.expired_groups());
+  auto omitted_groups = CopyArray<RowGroup>(snapshot.omitted_groups());
   auto groups = CopyArray<RowGroup>(snapshot.unpaged_groups());
   auto keys = CopyArray<runtime::RowKey>(ViewBytes(ViewKeys(snapshot.unpaged_keys())));
-  if (!stream_groups || !expired_groups || !groups || !keys ||
+  if (!stream_groups || !expired_groups || !omitted_groups || !groups || !keys ||
       keys->size() != std::transform_reduce(groups->begin(), groups->end(), size_t{0}, std::plus(),
                                             std::mem_fn(&RowGroup::key_count))) {
     return absl::DataLossError("a snapshot of the applied batches has malformed learned rows");
@@ -48,6 +50,7 @@ StatusOr<LearnedRows> LearnedRows::FromSnapshot(const wire::LearnedRowsSnapshot&
   LearnedRows rows(limits);
   rows.stream_groups_ = *std::move(stream_groups);
   rows.expired_groups_ = *std::move(expired_groups);
+  rows.omitted_groups_ = *std::move(omitted_groups);
   rows.pages_ = std::move(pages);
   rows.unpaged_groups_ = *std::move(groups);
   for (const RowGroup& group : rows.unpaged_groups_) AddToSummaries(group, rows.unpaged_summaries_);
@@ -60,6 +63,7 @@ wire::LearnedRowsSnapshot LearnedRows::MakeSnapshot() const {
   wire::LearnedRowsSnapshot snapshot;
   snapshot.mutable_stream_groups()->assign(ViewBytes(stream_groups_));
   snapshot.mutable_expired_groups()->assign(ViewBytes(expired_groups_));
+  snapshot.mutable_omitted_groups()->assign(ViewBytes(omitted_groups_));
   snapshot.mutable_unpaged_groups()->assign(ViewBytes(unpaged_groups_));
   for (const runtime::RowKey key : unpaged_keys_) {
     snapshot.add_unpaged_keys(key.id);
@@ -109,12 +113,24 @@ LearnedRows::Page LearnedRows::AddFileBatch(const wire::Batch& batch, uint64_t v
   return pages_.back();
 }
 
+uint64_t LearnedRows::OmitBatch(const wire::Batch& batch) {
+  const uint64_t producer = HashBytes(batch.producer_id());
+  std::optional<RowGroup> omitted;
+  VisitBatches(/*after_version=*/0, [&](const RowGroup& group) {
+    if (group.producer == producer && group.first_sequence == batch.sequence()) omitted = group;
+  });
+  if (!omitted) return batch.sequence();
+  return omitted_groups_.emplace_back(*omitted).last_sequence;
+}
+
 LearnedRows::Page LearnedRows::ExpirePage() {
   if (pages_.size() <= limits_.max_page_count) return nullptr;
   Page page = std::move(pages_.front());
   pages_.pop_front();
   for (const RowGroup& summary : page->run_summaries()) AddToSummaries(summary, expired_groups_);
   LimitGroupCount(limits_.max_summary_count, expired_groups_);
+  std::erase_if(omitted_groups_,
+                [&](const RowGroup& group) { return group.last_version < page->last_version(); });
   return page;
 }
 
@@ -201,8 +217,8 @@ wire::LearnedRowsReply::Horizon LearnedRows::ComputeHorizon(
   const uint32_t id_column = HashColumnName(query.id_column());
   const uint32_t time_column = HashColumnName(query.time_column());
   const wire::FileDeclaration& declaration = GetDeclaration(rollbacks);
-  const bool has_statement =
-      declaration.has_learned_until() && declaration.time_column() == query.time_column();
+  const bool has_statement = !query.ignores_learned_until() && declaration.has_learned_until() &&
+                             declaration.time_column() == query.time_column();
   wire::LearnedRowsReply::Horizon horizon;
   const auto add_time = [&horizon](int64_t time) {
     if (!horizon.has_time() || time > horizon.time()) horizon.set_time(time);
@@ -233,28 +249,6 @@ wire::LearnedRowsReply::Horizon LearnedRows::ComputeHorizon(
   return horizon;
 }
 
-void LearnedRows::ListUndoneSequences(const wire::LearnedRowsQuery::UndoneSequences& query,
-                                      const RollbackHistory& rollbacks,
-                                      wire::LearnedRowsReply& reply) const {
-  for (const RowGroup& group : expired_groups_) {
-    if (group.last_version > query.after_version() &&
-        rollbacks.CountUndoneVersions({query.after_version() + 1, group.last_version}) != 0) {
-      reply.set_has_expired_undone_sequences(true);
-    }
-  }
-  const uint64_t producer = HashBytes(query.producer_id());
-  auto& bounds = *reply.mutable_undone_sequence_bounds();
-  VisitBatches(query.after_version(), [&](const RowGroup& group) {
-    if (group.producer != producer || !rollbacks.IsUndone(group.last_version)) return;
-    if (!bounds.empty() && *bounds.rbegin() + 1 == group.first_sequence) {
-      bounds.RemoveLast();
-    } else {
-      bounds.Add(group.first_sequence);
-    }
-    bounds.Add(group.last_sequence);
-  });
-}
-
 wire::LearnedRowsReply LearnedRows::AnswerQuery(const wire::LearnedRowsQuery& query,
                                                 const RollbackHistory& rollbacks) const {
   NEUROCUT_CHECK(query.id_keys_size() == query.content_keys_size());
@@ -270,13 +264,15 @@ wire::LearnedRowsReply LearnedRows::AnswerQuery(const wire::LearnedRowsQuery& qu
   std::vector<runtime::RowMatch> matches(id_keys.size());
   FindRows(id_keys, /*after_version=*/0,
            [&](size_t index, runtime::RowKey key, const RowGroup& group) {
-             if (rollbacks.IsUndone(group.last_version)) return;
+             if (rollbacks.IsUndone(group.last_version) ||
+                 std::ranges::count(omitted_groups_, group) != 0) {
+               return;
+             }
              matches[index] =
                  std::max(matches[index], key.Compare({id_keys[index], content_keys[index]}));
            });
   reply.mutable_matches()->assign(ViewBytes(matches));
   if (query.has_horizon()) *reply.mutable_horizon() = ComputeHorizon(query.horizon(), rollbacks);
-  if (query.has_undone_sequences()) ListUndoneSequences(query.undone_sequences(), rollbacks, reply);
   return reply;
 }
 

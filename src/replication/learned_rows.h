@@ -50,6 +50,8 @@ class LearnedRows {
   void AddStreamBatch(uint64_t version, const RollbackHistory& rollbacks);
   // Returns the page that `batch` has filled, or nullptr.
   Page AddFileBatch(const wire::Batch& batch, uint64_t version, const RollbackHistory& rollbacks);
+  // For one of Record::omitted_batches, whose ids then count as absent. Returns its last sequence.
+  uint64_t OmitBatch(const wire::Batch& batch);
   // Removes and returns the oldest page if there are too many, and else returns nullptr.
   Page ExpirePage();
 
@@ -69,8 +71,6 @@ class LearnedRows {
   void VisitBatches(uint64_t after_version, absl::FunctionRef<void(const RowGroup&)> visit) const;
   wire::LearnedRowsReply::Horizon ComputeHorizon(const wire::LearnedRowsQuery::Horizon& query,
                                                  const RollbackHistory& rollbacks) const;
-  void ListUndoneSequences(const wire::LearnedRowsQuery::UndoneSequences& query,
-                           const RollbackHistory& rollbacks, wire::LearnedRowsReply& reply) const;
   const wire::FileDeclaration& GetDeclaration(const RollbackHistory& rollbacks) const;
   void AddDeclaration(const wire::FileRows& rows, uint64_t version,
                       const RollbackHistory& rollbacks);
@@ -79,6 +79,7 @@ class LearnedRows {
   LearnedRowLimits limits_;
   std::vector<RowGroup> stream_groups_;
   std::vector<RowGroup> expired_groups_;
+  std::vector<RowGroup> omitted_groups_;  // Copies of single batches.
   std::deque<Page> pages_;
   std::vector<RowGroup> unpaged_groups_;
   std::vector<RowGroup> unpaged_summaries_;  // AddToSummaries of each of unpaged_groups_.

@@ -16,6 +16,8 @@ struct RowGroup {
   // `batch` must have file_rows.
   static RowGroup FromBatch(const wire::Batch& batch, uint64_t version);
 
+  bool operator==(const RowGroup&) const = default;
+
   // False only if rollbacks have undone every version from first_version to last_version.
   bool MayBeRetained(const RollbackHistory& rollbacks) const;
 

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
-from harness.processes import TIMEOUT_SECONDS, build_command
+from harness.processes import TIMEOUT_SECONDS, build_command, wait_until
 from harness.tables import invert_labels, make_table, write_table
 from harness.workload import PAYMENT_MODEL, make_batch
 
@@ -157,6 +157,17 @@ def test_rows_that_a_rollback_undid_are_sent_again(trainer, columns):
     trainer.cluster.run_client("rollback", to_version=snapshot_version)
     assert "Applied 1000 rows" in trainer.train_rows(ROWS).stdout
     assert "Skipped 1500 rows" in trainer.train_rows(ROWS).stdout
+
+
+def test_a_rollback_to_a_snapshot_from_within_a_run_leaves_the_rest_to_send(trainer):
+    write_table(trainer.path, ROWS)
+    with trainer.start_run(shuffle=True, step_rows=5) as process:
+        wait_until(trainer.count_applied_rows, "the run has started")
+        snapshot_version = trainer.create_snapshot()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    trainer.cluster.run_client("rollback", to_version=snapshot_version)
+    trainer.train_file(trainer.path)
+    assert trainer.count_applied_rows() == len(ROWS)
 
 
 def test_ids_and_columns_outlast_a_crash_and_an_export(start_cluster, tmp_path):

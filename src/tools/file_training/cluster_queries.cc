@@ -13,14 +13,18 @@ constexpr std::string_view kLearnedRowsPath = "/v1/learned-rows";
 constexpr size_t kMaxPipelinedKeyQueries = 8;
 
 ProducerDescription ParseProducer(const nlohmann::json& json) {
-  using enum ProducerDescription::UndoneBatches;
-  ProducerDescription producer{.metadata = absl::HexStringToBytes(json.value("metadata", ""))};
-  for (const nlohmann::json& range : json.at("ranges")) {
-    producer.ranges.push_back({range.at("first"), range.at("last")});
-  }
-  const std::string rolled_back = json.at("rolled_back");
-  if (rolled_back != "none") producer.undone_batches = rolled_back == "all" ? kAll : kSome;
-  return producer;
+  const auto parse_ranges = [&json](const char* key) {
+    std::vector<ProducerDescription::Range> ranges;
+    for (const nlohmann::json& range : json.at(key)) {
+      ranges.push_back({range.at("first"), range.at("last")});
+    }
+    return ranges;
+  };
+  return {.metadata = absl::HexStringToBytes(json.value("metadata", "")),
+          .ranges = parse_ranges("ranges"),
+          .undone_ranges = parse_ranges("rolled_back_ranges"),
+          .possibly_undone_ranges = parse_ranges("possibly_rolled_back_ranges"),
+          .is_wholly_undone = json.at("rolled_back") == "all"};
 }
 
 StatusOr<wire::LearnedRowsReply> ParseLearnedRowsReply(const StatusOr<std::string>& body) {

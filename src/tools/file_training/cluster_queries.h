@@ -18,11 +18,13 @@ struct ProducerDescription {
     uint64_t first = 0;
     uint64_t last = 0;
   };
-  enum class UndoneBatches { kNone, kSome, kAll };  // By rollbacks. kSome also stands for unknown.
 
-  std::vector<Range> ranges;  // Empty for an unused id.
   std::string metadata;       // Bytes; empty if absent.
-  UndoneBatches undone_batches = UndoneBatches::kNone;
+  std::vector<Range> ranges;  // Empty for an unused id.
+  // Those of `ranges` that rollbacks have undone, and that they may have undone.
+  std::vector<Range> undone_ranges;
+  std::vector<Range> possibly_undone_ranges;
+  bool is_wholly_undone = false;
 };
 
 // Pipelines the queries. The ids must need no percent-encoding.

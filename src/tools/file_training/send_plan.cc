@@ -128,6 +128,7 @@ class Planner {
     query.mutable_horizon()->set_time_column(spool_.time_column());
     query.mutable_horizon()->set_after_version(key.first);
     query.mutable_horizon()->set_excluded_command(key.second);
+    query.mutable_horizon()->set_ignores_learned_until(options_.statements.DeclaresLearnedRows());
     ASSIGN_OR_RETURN(const wire::LearnedRowsReply reply, QueryLearnedRows(client_, query));
     return horizons_[key] = reply.horizon();
   }
@@ -146,6 +147,8 @@ class Planner {
         }
       }
     }
+    if (run && run->relies_on_statement != 0 && options_.statements.DeclaresLearnedRows())
+      return {};
     return {run, run && run->has_only_new_rows == 0 ? run->row_count : 0};
   }
 
@@ -175,6 +178,7 @@ class Planner {
       const SpooledFile& file = spool_.files()[file_index];
       const auto [run, first_proven_index] = FindEarlierProof(file_index);
       ASSIGN_OR_RETURN(const Horizon recent_horizon, run ? FetchHorizon(run) : full_horizon);
+      relies_on_statement_ |= run && run->relies_on_statement != 0;
       int64_t max_time = full_horizon.time();
       std::vector<uint64_t> unproven_rows;
       for (const uint64_t row : file.row_indices()) {
@@ -188,6 +192,7 @@ class Planner {
           if (!is_learned) unproven_rows.push_back(row);
           if (is_learned == true) stated_rows.push_back(row);
           new_rows_[row] = is_learned == false;
+          relies_on_statement_ = true;
         }
         if (moves_horizon && new_rows_[row])
           max_time = std::max(max_time, spool_.times()[row].last);
@@ -222,6 +227,7 @@ class Planner {
     for (size_t file_index = 0; file_index < histories_.size(); ++file_index) {
       const SourceHistory& history = histories_[file_index];
       FilePlan& file = plan_.files[file_index];
+      file.record.relies_on_statement = relies_on_statement_ ? 1 : 0;
       file.record.has_only_new_rows = has_only_new_rows_ ? 1 : 0;
       const std::vector<uint64_t> order = ListSendOrder(file.record);
       for (uint64_t offset = 0; offset < order.size(); ++offset) {
@@ -249,6 +255,7 @@ class Planner {
   std::vector<bool> handled_rows_;
   std::vector<bool> new_rows_;
   bool has_only_new_rows_ = true;
+  bool relies_on_statement_ = false;
   std::map<HorizonKey, Horizon> horizons_;
   SendPlan plan_;
 };

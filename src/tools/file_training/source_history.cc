@@ -11,8 +11,6 @@
 namespace neurocut::tools {
 namespace {
 
-using enum ProducerDescription::UndoneBatches;
-
 constexpr size_t kMaxPipelinedQueries = 256;
 
 // Returns the producers of `source_hash` up to the first unused id.
@@ -39,38 +37,29 @@ std::optional<RunRecord> ParseRunRecord(std::string_view bytes) {
 }
 
 bool IsComplete(const ProducerDescription& producer, const RunRecord& record) {
-  return producer.undone_batches == kNone && producer.ranges.front().first == 0 &&
-         producer.ranges.front().last >= record.row_count - 1;
+  return producer.undone_ranges.empty() && producer.possibly_undone_ranges.empty() &&
+         producer.ranges.front().first == 0 && producer.ranges.front().last >= record.row_count - 1;
 }
 
-void FillOffsets(ProducerDescription::Range range, bool value, std::vector<bool>& offsets) {
-  for (uint64_t offset = range.first; offset <= range.last && offset < offsets.size(); ++offset) {
-    offsets[offset] = value;
-  }
-}
-
-// Marks the rows whose sequences the model has. Returns false if the cluster no longer knows them.
-StatusOr<bool> MarkHandledRows(BlockingClient& client, const std::string& producer_id,
-                               const ProducerDescription& producer, const RunRecord& record,
-                               std::vector<bool>& handled_rows) {
+// Marks the rows whose sequences the model certainly has.
+void MarkHandledRows(const ProducerDescription& producer, const RunRecord& record,
+                     std::vector<bool>& handled_rows) {
   std::vector<bool> offsets(record.row_count);
-  for (const ProducerDescription::Range range : producer.ranges) FillOffsets(range, true, offsets);
-  if (producer.undone_batches == kSome) {
-    wire::LearnedRowsQuery query;
-    query.mutable_undone_sequences()->set_producer_id(producer_id);
-    query.mutable_undone_sequences()->set_after_version(record.searched_version);
-    ASSIGN_OR_RETURN(const wire::LearnedRowsReply reply, QueryLearnedRows(client, query));
-    if (reply.has_expired_undone_sequences()) return false;
-    const auto& bounds = reply.undone_sequence_bounds();
-    for (int index = 0; index + 1 < bounds.size(); index += 2) {
-      FillOffsets({bounds[index], bounds[index + 1]}, false, offsets);
+  const auto fill_offsets = [&offsets](std::span<const ProducerDescription::Range> ranges,
+                                       bool value) {
+    for (const auto [first, last] : ranges) {
+      for (uint64_t offset = first; offset <= last && offset < offsets.size(); ++offset) {
+        offsets[offset] = value;
+      }
     }
-  }
+  };
+  fill_offsets(producer.ranges, true);
+  fill_offsets(producer.undone_ranges, false);
+  fill_offsets(producer.possibly_undone_ranges, false);
   const std::vector<uint64_t> order = ListSendOrder(record);
   for (uint64_t offset = 0; offset < order.size(); ++offset) {
     if (offsets[offset]) handled_rows[order[offset]] = true;
   }
-  return true;
 }
 
 }  // namespace
@@ -99,8 +88,7 @@ StatusOr<SourceHistory> FetchSourceHistory(BlockingClient& client, const RowSpoo
     const ProducerDescription& producer = runs[index];
     const std::optional<RunRecord> record = ParseRunRecord(producer.metadata);
     history.has_longer_run |= record && record->name_hash == name_hash &&
-                              record->row_count > file.row_count() &&
-                              producer.undone_batches != kAll;
+                              record->row_count > file.row_count() && !producer.is_wholly_undone;
     if (!record || !StartsWithRows(spool, file, *record)) continue;
     // Different events can have equal rows, so a short file may start an unrelated one.
     if (record->row_count < file.row_count() && !name_hashes.contains(record->name_hash)) {
@@ -111,15 +99,13 @@ StatusOr<SourceHistory> FetchSourceHistory(BlockingClient& client, const RowSpoo
       continue;
     }
     name_hashes.insert(record->name_hash);
-    if (producer.undone_batches == kAll) continue;
-    const std::string producer_id = FormatProducerId(source_hash, index);
+    if (producer.is_wholly_undone) continue;
     if (!history.last_run) {
       history.last_run = record;
-      history.last_producer_id = producer_id;
+      history.last_producer_id = FormatProducerId(source_hash, index);
     }
-    ASSIGN_OR_RETURN(const bool are_rows_known,
-                     MarkHandledRows(client, producer_id, producer, *record, history.handled_rows));
-    history.has_unknown_rows |= !are_rows_known;
+    MarkHandledRows(producer, *record, history.handled_rows);
+    history.has_unknown_rows |= !producer.possibly_undone_ranges.empty();
     // A run skips what earlier runs have handled, so its sequences include those rows.
     if (IsComplete(producer, *record)) break;
   }

@@ -21,7 +21,8 @@ struct RunRecord {
   static constexpr uint32_t kFormat = 5;
 
   uint32_t format = kFormat;
-  uint16_t is_shuffled = 0;
+  uint8_t is_shuffled = 0;
+  uint8_t relies_on_statement = 0;  // Some rows of the command were new only by a statement.
   // The command skipped no row because of an id or a statement. So each row that it has not sent
   // was new at searched_version.
   uint16_t has_only_new_rows = 0;

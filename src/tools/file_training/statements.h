@@ -16,7 +16,9 @@ struct Statements {
   static StatusOr<Statements> Parse(std::span<const std::string> texts, int64_t now);
 
   // Whether one says which of the unproven rows are new. At most one does.
-  bool DeclaresNewRows() const { return are_rows_new || learned_row_count || learned_until; }
+  bool DeclaresNewRows() const { return are_rows_new || DeclaresLearnedRows(); }
+  // Such a statement replaces earlier ones, which it may correct.
+  bool DeclaresLearnedRows() const { return learned_row_count || learned_until; }
 
   bool are_rows_new = false;
   std::optional<uint64_t> learned_row_count;  // From the file's first row on.

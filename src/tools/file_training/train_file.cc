@@ -17,6 +17,8 @@ namespace neurocut::tools {
 namespace {
 
 constexpr uint64_t kMaxDefaultStepRows = 10'000;
+// A search that has missed the start of another run of its source takes that run for another file.
+constexpr int kMaxRefusalCount = 3;
 
 class Trainer {
  public:
@@ -35,7 +37,9 @@ class Trainer {
 
   StatusOr<TrainSummary> Run() {
     ASSIGN_OR_RETURN(wire::LearnedRowsReply state, FetchState());
-    for (int conflict_count = 1;; ++conflict_count) {
+    int conflict_count = 0;
+    int refusal_count = 0;
+    while (true) {
       const uint64_t searched_version = state.version();
       const StatusOr<SendPlan> plan =
           MakeSendPlan(client_, spool_, ids_,
@@ -44,12 +48,15 @@ class Trainer {
                         .is_shuffled = options_.table.row_order == RowOrder::kShuffled,
                         .searched_version = searched_version,
                         .has_learned_ids = state.has_ids()});
-      RETURN_IF_ERROR(plan.status());
-      RETURN_IF_ERROR(CheckNewRows(*plan));
-      if (conflict_count == 1) std::ranges::for_each(plan->notes, options_.on_note);
-      Status status = SendFiles(*plan, searched_version);
+      Status status = plan.status();
+      if (plan.ok()) {
+        RETURN_IF_ERROR(CheckNewRows(*plan));
+        if (conflict_count == 0) std::ranges::for_each(plan->notes, options_.on_note);
+        status = SendFiles(*plan, searched_version);
+        if (IsSearchConflict(status)) options_.on_conflict(++conflict_count);
+      }
       if (!status.ok() && !IsSearchConflict(status)) return status;
-      if (!status.ok()) options_.on_conflict(conflict_count);
+      if (!plan.ok() && ++refusal_count == kMaxRefusalCount) return status;
       ASSIGN_OR_RETURN(state, FetchState());
       if (status.ok()) return std::move(summary_);
       // Each repetition requires that some run has made progress.
@@ -128,7 +135,7 @@ class Trainer {
 
 std::string ChooseColumn(std::string_view option, const std::string& given,
                          const std::string& remembered, const NoteHandler& on_note) {
-  if (!given.empty()) return NormalizeText(given);
+  if (std::string name = NormalizeText(given); !name.empty()) return name;
   if (!remembered.empty()) {
     on_note(
         fmt::format("Using {} {}, as an earlier run did", option, api::QuoteExcerpt(remembered)));

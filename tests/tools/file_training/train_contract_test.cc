@@ -192,6 +192,37 @@ TEST_F(TrainContractTest, ConcurrentRunsWithIdsBothSucceed) {
   ExpectOnlyLearned(events);
 }
 
+TEST_F(TrainContractTest, ConcurrentRunsOfOneSourceShareItsRowsDespiteAStatement) {
+  int countdown = 2;
+  TrainOptions options = as_new;
+  options.max_rows_in_flight = 10;
+  options.on_progress = [&](const TrainSummary&) {
+    if (countdown-- != 0) return;
+    KillNextRun(3);
+    EXPECT_EQ(Train("a.csv", events, as_new).code(), kPermissionDenied);
+  };
+  ASSERT_EQ(Train("a.csv", events, options), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(TrainContractTest, RunThatSkippedIdsDoesNotResumeOnceTheyHaveExpired) {
+  ASSERT_EQ(Train("a.csv", events, with_ids), OkStatus());
+  Events rows = MakeEvents(400);
+  rows.push_back(events[0]);
+  KillNextRun(39);
+  ASSERT_EQ(Train("b.csv", rows).code(), kPermissionDenied);
+  EXPECT_THAT(GetRefusal("b.csv", rows), HasSubstr("lines 392 to 402 cannot be proven new"));
+}
+
+TEST_F(TrainContractTest, RowsThatMayBeUndoneNeedAStatement) {
+  const Events rows = MakeEvents(20 * kSnapshotCount);
+  ASSERT_EQ(Train("a.csv", rows), OkStatus());
+  service.RollBack(5);
+  EXPECT_THAT(GetRefusal("a.csv", rows), HasSubstr("cannot be proven new"));
+  ASSERT_EQ(Train("a.csv", rows, {.statements = {"learned-rows=50"}}), OkStatus());
+  ExpectOnlyLearned(rows);
+}
+
 TEST_F(TrainContractTest, InterruptedFileDoesNotResumeOverAnotherFilesRows) {
   KillNextRun(3);
   ASSERT_EQ(Train("a.csv", events).code(), kPermissionDenied);
@@ -236,6 +267,52 @@ TEST_F(TrainContractTest, FileBesideAStreamNeedsAStatementThatLastsUntilItsNextB
   EXPECT_THAT(GetRefusal("c.csv", Slice(events, 50, 100)), HasSubstr("lines 12 to 51 cannot"));
   ASSERT_EQ(Train("c.csv", Slice(events, 50, 100), {.statements = {"learned-rows=11"}}),
             OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(TrainContractTest, LaterStatementCorrectsAnEarlierOne) {
+  StreamEvents(Slice(events, 20, 50));
+  KillNextRun(2);
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 60), as_new).code(), kPermissionDenied);
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 60), {.statements = {"learned-rows=50"}}), OkStatus());
+
+  StreamEvents(Slice(events, 70, 80));
+  TrainOptions options = with_both;
+  options.statements = {fmt::format("learned-until={}", events[59].time)};
+  ASSERT_EQ(Train("b.csv", Slice(events, 60, 70), options), OkStatus());
+  options.statements = {fmt::format("learned-until={}", events[79].time)};
+  ASSERT_EQ(Train("c.csv", events, options), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(TrainContractTest, RunOfTheSameFileThatStartsDuringTheSearchIsNoRefusal) {
+  wire::Batch first_batch;
+  service.SetInterceptor([&](const wire::Batch& batch, bool& /*is_held*/) {
+    first_batch = batch;
+    return absl::PermissionDeniedError("killed");
+  });
+  ASSERT_EQ(Train("a.csv", events).code(), kPermissionDenied);
+  service.SetInterceptor(nullptr);
+  service.SetHorizonHook([&] { EXPECT_TRUE(service.ApplyBatch(first_batch).value()); });
+  EXPECT_EQ(Train("a.csv", events), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(TrainContractTest, RowsOfABatchThatAReplayOmittedAreSentAgain) {
+  for (const TrainOptions& options : {TrainOptions(), with_ids}) {
+    service.RollBack(0);
+    const uint64_t version = service.GetVersion();
+    const TrainSummary summary = TrainPaths({WriteFile("a.csv", events)}, options).value();
+    service.OmitBatch(summary.producer_id, /*sequence=*/20, version + 3);
+    service.ReloadTable();
+    EXPECT_EQ(Train("a.csv", events), OkStatus());
+    ExpectOnlyLearned(events);
+  }
+}
+
+TEST_F(TrainContractTest, BlankColumnNameDoesNotTurnOffTheIdCheck) {
+  ASSERT_EQ(Train("a.csv", events, with_ids), OkStatus());
+  EXPECT_EQ(Train("b.jsonl", events, {.id_column = " ", .statements = {"new"}}), OkStatus());
   ExpectOnlyLearned(events);
 }
 

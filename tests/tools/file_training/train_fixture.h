@@ -19,6 +19,10 @@ namespace neurocut::tools {
 // A page takes 40 ids or 5 batches, so the cluster remembers about 250 ids.
 inline constexpr replication::LearnedRowLimits kSmallLimits = {40, 6, 8};
 
+// So many of the newest versions are snapshots. After a rollback to an older one, the cluster
+// cannot tell which sequences were undone.
+inline constexpr uint64_t kSnapshotCount = 100;
+
 // Thread-safe. Applies each batch as a step of its own, after the coordinator's checks.
 class TableService final : public runtime::GatewayService {
  public:
@@ -57,6 +61,25 @@ class TableService final : public runtime::GatewayService {
     logits_.push_back(logits);
   }
 
+  // As a correction does for the batch that was applied at `version`.
+  void OmitBatch(const std::string& producer_id, uint64_t sequence, uint64_t version) {
+    const std::lock_guard lock(mutex_);
+    wire::Record record;
+    record.set_version(table_.version().GetNext().value());
+    *record.add_omitted_batches() = replication::MakeHeader(producer_id, sequence);
+    table_.ApplyRecord(record, {});
+    std::vector<float> logits = logits_.back();
+    logits.erase(logits.begin() + std::ssize(logits_[version - 1]),
+                 logits.begin() + std::ssize(logits_[version]));
+    logits_.push_back(std::move(logits));
+  }
+
+  // Calls `hook` once, before the answer to the next query for a horizon.
+  void SetHorizonHook(std::function<void()> hook) {
+    const std::lock_guard lock(mutex_);
+    horizon_hook_ = std::move(hook);
+  }
+
   // Replaces the table by the one that its snapshot gives, optionally in format 4.
   void ReloadTable(bool is_format_4 = false) {
     const std::lock_guard lock(mutex_);
@@ -84,7 +107,7 @@ class TableService final : public runtime::GatewayService {
     }
     const wire::Batch header = storage::CopyWithoutRows(batch);
     RETURN_IF_ERROR(replication::AppliedBatchTableAdmission(table_).AdmitBatch(header).status());
-    CommitBatches(table_, {header});
+    CommitBatch(header);
     std::vector<float> logits = logits_.back();
     std::ranges::copy(api::ComputeFakeLogits(batch.rows()), std::back_inserter(logits));
     logits_.push_back(std::move(logits));
@@ -116,15 +139,21 @@ class TableService final : public runtime::GatewayService {
                    runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
     const std::lock_guard lock(mutex_);
     const wire::ProducerState state = table_.GetProducer(producer_id);
-    on_reply(runtime::ProducerReply{.version = table_.version(),
-                                    .ranges = {state.ranges().begin(), state.ranges().end()},
-                                    .metadata = state.metadata(),
-                                    .rolled_back = state.rolled_back()});
+    on_reply(runtime::ProducerReply{
+        .version = table_.version(),
+        .ranges = {state.ranges().begin(), state.ranges().end()},
+        .metadata = state.metadata(),
+        .rolled_back = state.rolled_back(),
+        .rolled_back_ranges = {state.rolled_back_ranges().begin(),
+                               state.rolled_back_ranges().end()},
+        .possibly_rolled_back_ranges = {state.possibly_rolled_back_ranges().begin(),
+                                        state.possibly_rolled_back_ranges().end()}});
   }
 
   void QueryLearnedRows(wire::LearnedRowsQuery query,
                         runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
     const std::lock_guard lock(mutex_);
+    if (query.has_horizon() && horizon_hook_) std::exchange(horizon_hook_, nullptr)();
     queried_key_count_ += query.id_keys_size();
     on_reply(runtime::ProducerReply{.learned_rows = table_.QueryLearnedRows(query)});
   }
@@ -139,6 +168,20 @@ class TableService final : public runtime::GatewayService {
   }
 
  private:
+  void CommitBatch(const wire::Batch& header) {
+    wire::Segment segment;
+    *segment.add_batches() = header;
+    wire::Record record;
+    record.set_version(table_.version().GetNext().value());
+    record.add_segments();
+    record.mutable_rollback_candidates();
+    for (uint64_t age = 1; age <= std::min(record.version(), kSnapshotCount); ++age) {
+      record.mutable_admin_state()->add_snapshots()->mutable_record()->set_version(
+          record.version() - age);
+    }
+    table_.ApplyRecord(record, std::array{&std::as_const(segment)});
+  }
+
   Status DecideOutcome(const wire::Batch& batch, bool& is_held) {
     if (killed_runs_.contains(batch.file_rows().run()))
       return absl::PermissionDeniedError("killed");
@@ -156,6 +199,7 @@ class TableService final : public runtime::GatewayService {
   replication::AppliedBatchTable table_;
   std::vector<std::vector<float>> logits_{1};  // By version.
   Interceptor interceptor_;
+  std::function<void()> horizon_hook_;
   std::deque<StatusCode> outcomes_;
   std::set<uint64_t> killed_runs_;
   uint64_t queried_key_count_ = 0;

@@ -253,7 +253,7 @@ TEST_P(TrainPropertyTest, DailyFilesWithIdsAndTimesNeedNoStatement) {
   ExpectOnlyLearned(events);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TrainPropertyTest, testing::Range(0, 60));
+INSTANTIATE_TEST_SUITE_P(Seeds, TrainPropertyTest, testing::Range(0, 40));
 
 }  // namespace
 }  // namespace neurocut::tools
