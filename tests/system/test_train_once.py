@@ -166,8 +166,11 @@ def test_a_rollback_to_a_snapshot_from_within_a_run_leaves_the_rest_to_send(trai
         snapshot_version = trainer.create_snapshot()
         assert process.wait(TIMEOUT_SECONDS) == 0
     trainer.cluster.run_client("rollback", to_version=snapshot_version)
-    trainer.train_file(trainer.path)
-    assert trainer.count_applied_rows() == len(ROWS)
+    snapshots = trainer.cluster.get_gateway().fetch_json("/v1/admin/state")["snapshots"]
+    [kept_count] = [
+        entry["applied_rows"] for entry in snapshots if entry["version"] == snapshot_version
+    ]
+    assert f"Applied {len(ROWS) - kept_count} rows" in trainer.train_file(trainer.path).stdout
 
 
 def test_ids_and_columns_outlast_a_crash_and_an_export(start_cluster, tmp_path):
