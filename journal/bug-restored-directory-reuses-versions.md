@@ -18,5 +18,7 @@ A false stop is an outage, so each choice was checked against ordinary faults. O
 | Who decides? | Each controller alone: one old disk is an ordinary fault. | The count, and a running peer overrides it. A controller is healthy only after its write, so replacing all disks in turn never makes a majority. |
 | How is a move declared? | An option of `node`: left in a service file, it would accept every later restore, as [happened before](bug-leftover-option-accepts-second-loss.md). | A command that rewrites the file once. |
 
+Under load, 67 random operational faults then needed no operator and broke no promise. They included old and empty disks on every controller in turn, followed by a power failure.
+
 **Not detected.** A snapshot of the block device or file system keeps birth times. So does an original that was renamed aside while the cluster ran on a confirmed copy.
 A restore in place passes if the backup is less than 10 s older than the end of the same processes. The commit token covers all three.

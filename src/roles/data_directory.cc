@@ -50,7 +50,7 @@ StatusOr<DirectoryLock> ClaimDataDirectory(const std::filesystem::path& director
                                            const cluster::ClusterConfig& config, NodeId self,
                                            uint64_t model_fingerprint) {
   ASSIGN_OR_RETURN(DirectoryLock lock, DirectoryLock::Acquire(directory));
-  const std::filesystem::path path = directory / "identity";
+  const std::filesystem::path path = directory / kIdentityFileName;
   const std::string identity = FormatIdentity(config, self, model_fingerprint);
   if (PathExists(path)) {
     ASSIGN_OR_RETURN(const std::string stored, ReadWholeFile(path));
@@ -72,7 +72,7 @@ StatusOr<DirectoryLock> ClaimDataDirectory(const std::filesystem::path& director
 
 std::optional<bool> HasModelFingerprint(const std::filesystem::path& directory,
                                         uint64_t model_fingerprint) {
-  const StatusOr<std::string> identity = ReadWholeFile(directory / "identity");
+  const StatusOr<std::string> identity = ReadWholeFile(directory / kIdentityFileName);
   if (!identity.ok()) return std::nullopt;
   return identity->contains(fmt::format("model_fingerprint = \"{:016x}\"", model_fingerprint));
 }
