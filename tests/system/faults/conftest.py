@@ -1,7 +1,6 @@
 """Fault cases on real processes under load (docs/failures.md)."""
 
 import contextlib
-import fcntl
 import os
 import time
 from pathlib import Path
@@ -10,7 +9,7 @@ import pytest
 from harness.fault_cluster import FaultCluster
 from harness.load import Load
 from harness.namespaces import REQUIRED_PROGRAMS, NamespaceCluster, can_create_namespaces
-from harness.workload import FAULT_MODEL, WORKER_COUNT
+from harness.workload import FAULT_MODEL
 
 
 class Scenario:
@@ -95,22 +94,6 @@ class Scenario:
         ]
         with Path(path).open("a") as report_file:
             report_file.write(f"| {' | '.join(cells)} |\n")
-
-
-@pytest.fixture(autouse=True)
-def reserve_cores(request, tmp_path_factory):
-    """A case marked `needs_all_cores` waits for the running fault cases, and delays the next."""
-    if WORKER_COUNT == 1:
-        yield
-        return
-    directory = tmp_path_factory.getbasetemp().parent
-    mode = fcntl.LOCK_EX if request.node.get_closest_marker("needs_all_cores") else fcntl.LOCK_SH
-    with (directory / "cores.lock").open("w") as cores_lock:
-        # Without queue_lock, overlapping shared locks would starve the exclusive one.
-        with (directory / "queue.lock").open("w") as queue_lock:
-            fcntl.flock(queue_lock, fcntl.LOCK_EX)
-            fcntl.flock(cores_lock, mode)
-        yield
 
 
 @pytest.fixture
