@@ -95,3 +95,27 @@ A first test expected 0.5 for a flag and got 0.78, which looked like overshoot f
 with a weight of 1: a value's score follows its latest rows. With 40 flagged rows, the weight of 2.4 gave them a loss of 0.77, 1.5 gave 0.80, and 1 gave 0.95.
 
 Timestamps and crosses are still discounted as a whole. A cross is nearly constant only if all its fields are.
+
+## Absent values
+
+A rare flag is often an empty cell: a check that has no result, or a device that is unknown. Such a row set no input, so the model could learn its label rate only by lowering
+every value of the field and raising the bias. With 40% fraud among 0.5% of 60,000 rows, those rows scored like all others. `absent_weight` gives them an input. `draft` measures
+absence like a field of one value, and writes the key at a z-score of 10, which chance gives about one field in 10,000. So a table with values that are absent at random gets the same draft as before.
+
+Single runs. The log loss is that of the second half, and the score is the mean of the rows that lack the field, after training.
+
+| What is absent | Share, and its label rate | Without the key: log loss (score) | With it |
+|---|---|---|---|
+| A constant text | 0.5%, 0.40 | 0.0558 (0.010) | 0.0499 (0.45) |
+| One of 7 categories | 0.5%, 0.40 | 0.0497 (0.11) | 0.0458 (0.30) |
+| One of 5,000 cards | 0.5%, 0.40 | 0.0577 (0.011) | 0.0516 (0.42) |
+| The same | 20%, 0.05 | 0.0809 (0.015) | 0.0749 (0.044) |
+| An amount | 0.5%, 0.40 | 0.0534 (0.013) | 0.0484 (0.43) |
+| 30 numbers together | 0.5%, 0.40 | 0.0533 (0.012) | 0.0488 (0.51) |
+| The same | 20%, 0.05 | 0.0761 (0.049) | 0.0760 (0.036) |
+| The same | 40%, 0.001 | 0.0319 (0.0045) | 0.0311 (0.0008) |
+| The audited sales reports, shuffled | | 0.1011 | 0.0910 |
+| weather | | 0.1009 | 0.1012 |
+
+The 30 inputs of a failed join could have overshot together, but did not. The drafts of stops, vocabulary, and the generated tables of 20, 100 and 400 fields got no such key. The other
+tables of the accuracy page were not drafted again.

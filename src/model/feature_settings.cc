@@ -53,6 +53,8 @@ FieldEncoding ReadFieldEncoding(TomlReader& reader, const std::string& table,
         std::ranges::find(features.numeric, encoding.field) != features.numeric.end();
     encoding.common = ReadCommonValue(reader, table + ".common", is_numeric);
   }
+  encoding.absent_weight =
+      reader.ReadNumber(table + ".absent_weight", 0, kMaxFieldWeight).value_or(0);
   return encoding;
 }
 
@@ -211,9 +213,10 @@ std::string FormatEncodingKeys(const FeatureSettings& features) {
   text += FormatTomlNameList("decimal", features.decimal);
   if (!features.encodings.empty()) {
     text += "encodings = [\n";
-    for (const auto& [name, weight, quantiles, common] : features.encodings) {
+    for (const auto& [name, weight, quantiles, common, absent_weight] : features.encodings) {
       text += fmt::format(
-          "  {{field = {}, weight = {}{}{}}},\n", QuoteTomlString(name), FormatTomlFloat(weight),
+          "  {{field = {}, weight = {}{}{}{}}},\n", QuoteTomlString(name), FormatTomlFloat(weight),
+          absent_weight == 0 ? "" : ", absent_weight = " + FormatTomlFloat(absent_weight),
           FormatCommonValue(common),
           quantiles.empty()
               ? ""
@@ -261,9 +264,13 @@ void AppendEncodingFingerprint(const FeatureSettings& features, std::string& byt
   if (std::ranges::max(counts) == 0) return;
   bytes += "encodings";
   AppendValue(bytes, counts);
-  for (const auto& [name, weight, quantiles, common] : features.encodings) {
+  for (const auto& [name, weight, quantiles, common, absent_weight] : features.encodings) {
     AppendValue(bytes, HashBytes(ViewBytes(quantiles), HashBytes(name)));
     AppendValue(bytes, weight);
+    if (absent_weight != 0) {
+      bytes += "absent_weight";
+      AppendValue(bytes, absent_weight);
+    }
     if (!common) continue;
     const std::string* const text = std::get_if<std::string>(&common->value);
     bytes += "common";

@@ -19,7 +19,7 @@ constexpr double kQuantileInputScale = 0.625;
 constexpr double kFineBucketsPerPosition = 4;
 
 // Tells apart the inputs of a field that has several. Stored models depend on the values.
-enum class Part : uint8_t { kDeviation, kQuantile, kFineBucket, kCrossKey, kWeekday, kHour };
+enum class Part : uint8_t { kDeviation, kQuantile, kFineBucket, kCrossKey, kWeekday, kHour, kAbsent };
 
 uint64_t HashPart(const Field& field, Part part, uint32_t index) {
   const std::array<uint32_t, 2> key = {std::to_underlying(part), index};
@@ -72,10 +72,13 @@ FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_c
   add_fields(features.categorical, false);
   for (Field& field : std::span(fields_).last(features.timestamp_count)) field.is_timestamp = true;
   add_fields(features.numeric, true);
-  for (const auto& [name, weight, quantiles, common] : features.encodings) {
+  for (const auto& [name, weight, quantiles, common, absent_weight] : features.encodings) {
     Field& field = fields_[field_indices_.at(name)];
     field.weight = weight;
     if (!quantiles.empty()) field.scale.emplace(quantiles);
+    if (absent_weight != 0) {
+      absent_inputs_.emplace_back(field.index, HashPart(field, Part::kAbsent, 0), absent_weight);
+    }
     if (!common) continue;
     field.common_hash = HashCommonValue(field, *common);
     field.common_weight = common->weight;
@@ -101,7 +104,7 @@ inline void FeatureEncoder::AddLinearInput(uint64_t hash, float value, PartialRo
 }
 
 inline void FeatureEncoder::SetCrossKey(const Field& field, uint64_t hash, PartialRow& row) const {
-  if (crosses_.empty()) return;
+  if (crosses_.empty() && absent_inputs_.empty()) return;
   row.cross_keys_.resize(fields_.size());
   row.cross_keys_[field.index] = hash;
 }
@@ -158,6 +161,11 @@ void FeatureEncoder::AddNumber(const Field& field, double value, PartialRow& row
 }
 
 void FeatureEncoder::FinishRow(PartialRow& row, RowBatch& rows) const {
+  for (const auto& [field_index, hash, weight] : absent_inputs_) {
+    if (row.cross_keys_.empty() || row.cross_keys_[field_index] == 0) {
+      AddConnectedInput(hash, weight, row);
+    }
+  }
   for (const auto& [field_indices, weight] : crosses_) {
     if (row.cross_keys_.empty()) break;
     uint64_t hash = 0;

@@ -78,7 +78,7 @@ class FeatureEncoder {
   }
   // `value` must be finite.
   void AddNumber(const Field& field, double value, PartialRow& row) const;
-  // Adds the crosses, appends the row to `rows` and clears it.
+  // Adds the inputs of crosses and absent fields, appends the row to `rows` and clears it.
   void FinishRow(PartialRow& row, RowBatch& rows) const;
 
   // `text` is hashed as it is. It must be canonical, like an integer, and must not be empty.
@@ -92,6 +92,12 @@ class FeatureEncoder {
     float weight = 1;
   };
 
+  struct AbsentInput {
+    uint32_t field_index = 0;
+    uint64_t hash = 0;
+    float weight = 1;
+  };
+
   Status ParseAndAddText(const Field& field, std::string_view text, PartialRow& row) const;
   void AddCanonicalCategory(const Field& field, std::string_view text, PartialRow& row) const;
   void AddConnectedInput(uint64_t hash, double value, PartialRow& row) const;
@@ -101,6 +107,7 @@ class FeatureEncoder {
   std::vector<Field> fields_;
   absl::flat_hash_map<std::string, uint32_t> field_indices_;
   std::vector<Cross> crosses_;
+  std::vector<AbsentInput> absent_inputs_;
   uint32_t connected_input_count_;
   uint32_t linear_input_count_;
 };

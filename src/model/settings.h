@@ -26,6 +26,7 @@ struct FieldEncoding {
   float weight = 1;                   // Multiplies the values of the field's inputs.
   std::vector<float> quantiles;       // Empty, or see model/quantile_scale.h.
   std::optional<CommonValue> common;  // Not for a timestamp, nor with quantiles.
+  float absent_weight = 0;            // The value of the input for an absent field. 0 sets none.
 };
 
 struct FieldCross {

@@ -131,11 +131,35 @@ TEST(FeatureSettingsTest, EachSpellingOfACommonValueGetsItsWeightAlsoAfterAnExpo
   EXPECT_EQ(sum_inputs("false", 0.101), 2 + 0.75);
 }
 
+TEST(FeatureSettingsTest, OnlyAnAbsentFieldGetsItsAbsentWeightAlsoAfterAnExport) {
+  const auto network = ParseModel(R"(encodings = [
+      {field = "shop", absent_weight = 2}, {field = "amount", absent_weight = 4}])")
+                           .value();
+  const ModelSettings settings =
+      ParseModelFile(FormatModelFile({.settings = network->settings()})).value().settings;
+  EXPECT_EQ(HashSettings(settings), HashSettings(network->settings()));
+  const FeatureEncoder encoder(*settings.features, settings.input_count());
+  PartialRow row;
+  const auto sum_inputs = [&](std::string_view shop, std::optional<double> amount) {
+    RowBatch rows;
+    EXPECT_TRUE(encoder.AddText(*encoder.FindField("shop"), shop, row).ok());
+    if (amount) encoder.AddNumber(*encoder.FindField("amount"), *amount, row);
+    encoder.FinishRow(row, rows);
+    EXPECT_EQ(rows.GetRow(0).size(), 2);
+    return rows.GetRow(0).front().value + rows.GetRow(0).back().value;
+  };
+  EXPECT_EQ(sum_inputs("a", 0), 1 + 1);
+  EXPECT_EQ(sum_inputs("NULL", 0), 2 + 1);
+  EXPECT_EQ(sum_inputs("a", std::nullopt), 1 + 4);
+  EXPECT_EQ(sum_inputs("", std::nullopt), 2 + 4);
+}
+
 TEST(FeatureSettingsTest, EachKeyChangesTheFingerprint) {
   std::set<uint64_t> fingerprints;
   for (const std::string& keys : std::vector<std::string>{
            "", "timestamps = ['time']", "linear_inputs = 5",
            "encodings = [{field = 'shop', weight = 1.1}]",
+           "encodings = [{field = 'shop', weight = 1.1, absent_weight = 1}]",
            "encodings = [{field = 'shop', weight = 1.2}]", "encodings = [{field = 'amount'}]",
            "encodings = [{field = 'shop', common = {value = 'a'}}]",
            "encodings = [{field = 'shop', common = {value = 'b'}}]",

@@ -15,7 +15,7 @@ from exact_arithmetic import (
     round_to_float32,
 )
 
-DEVIATION, QUANTILE, FINE_BUCKET, CROSS_KEY, WEEKDAY, HOUR = range(6)
+DEVIATION, QUANTILE, FINE_BUCKET, CROSS_KEY, WEEKDAY, HOUR, ABSENT = range(7)
 
 
 def sum_in_order(values):
@@ -57,6 +57,10 @@ class ExactEncoder:
         for name, value in row.items():
             if value not in (None, ""):
                 cross_keys[name] = self._append_field(name, value, inputs)
+        for name, encoding in self._encodings.items():
+            if name not in cross_keys and encoding.get("absent_weight", 0) != 0:
+                key = hash_bytes(struct.pack("<II", ABSENT, 0), hash_bytes(name.encode()))
+                inputs.append((self._connected_inputs, key, encoding["absent_weight"]))
         for cross in self._features.get("crosses", []):
             if all(name in cross_keys for name in cross["fields"]):
                 key = 0

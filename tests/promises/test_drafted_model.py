@@ -30,7 +30,7 @@ def generate_content(generator, row_count):
         }
         rows.append({name: value for name, value in row.items() if generator.random() < 0.9})
         rows[-1]["check"] = "failed" if hour == 0 else "passed" if hour > 1 else None
-        logit = -3 + 2 * ((shop < 3) == (amount < 20)) + (hour < 6)
+        logit = -3 + 2 * ((shop < 3) == (amount < 20)) + (hour < 6) + 3 * ("tip" not in rows[-1])
         labels.append(int(generator.random() < 1 / (1 + math.exp(-logit))))
     return Content("transactions", rows, labels, is_valid=True)
 
@@ -55,6 +55,7 @@ def model_file(directory):
     assert features["timestamps"] == ["time"]
     assert features["crosses"][0]["fields"] == ["shop", "amount"]
     assert features["encodings"][-1]["common"]["value"] == "passed"
+    assert "absent_weight" in next(entry for entry in features["encodings"] if entry["field"] == "tip")
     # Small enough to replay in Python, and for inputs to collide.
     text = re.sub(r"linear_inputs = \d+", "linear_inputs = 100", text)
     (directory / "model.toml").write_text(re.sub(r"neurons = \d+", "neurons = 300", text))
@@ -86,7 +87,9 @@ def test_scores_and_digest_follow_the_documented_arithmetic(cluster, directory):
         model.apply_step(evaluations, content.labels)
         labels += content.labels
     assert gateway.get_model_state() == (model.get_digest(), len(labels))
-    (empty_row_score,) = gateway.score_rows([{}], min_version=reply["version"])["scores"]
+    # An empty transaction would set the input of an absent field.
+    request = {"inputs": [{"indices": [], "values": []}], "min_version": reply["version"]}
+    (empty_row_score,) = gateway.fetch_json("/v1/score", request)["scores"]
     assert empty_row_score == pytest.approx((sum(labels) + 0.5) / (len(labels) + 1))
 
 

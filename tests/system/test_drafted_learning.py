@@ -56,6 +56,30 @@ def test_a_rare_value_of_a_nearly_constant_field_is_learned(start_cluster, tmp_p
     assert get_mean_score("skipped") < 0.06
 
 
+@pytest.mark.parametrize("field", ["check", "shop", "amount"])
+def test_a_rare_absence_of_a_field_is_learned(start_cluster, tmp_path, field):
+    generator = random.Random(7)
+
+    def make_row():
+        amount = round(generator.lognormvariate(3, 1), 2)
+        return {"check": "passed", "shop": f"s{generator.randrange(50)}", "amount": amount}
+
+    rows = [make_row() | {"fraud": int(generator.random() < 0.02)} for _ in range(30_000)]
+    for index, row in enumerate(rows[::200]):
+        row.update({field: "", "fraud": index % 2})
+    path = write_table(tmp_path / "rows.csv", rows)
+    cluster = start_drafted_cluster(start_cluster, path)
+    cluster.run_client("train", path, label="fraud")
+    fields = cluster.get_gateway().get_status()["fields"]["names"]
+
+    def get_mean_score(changes):
+        probe_rows = [{name: (make_row() | changes)[name] for name in fields} for _ in range(100)]
+        return statistics.fmean(cluster.get_gateway().score_rows(probe_rows)["scores"])
+
+    assert get_mean_score({field: None}) == pytest.approx(0.5, abs=0.15)
+    assert get_mean_score({}) == pytest.approx(0.02, abs=0.01)
+
+
 def test_unseen_ids_keep_the_base_rate_after_tenfold_growth(start_cluster, tmp_path):
     def make_rows(first_card, card_count):
         cards = [*range(first_card, first_card + card_count)] * 3

@@ -17,6 +17,7 @@ constexpr size_t kMaxPairCount = 64;
 constexpr double kMinPairZScore = 2.5;
 constexpr double kMaxEffectVariance = 4;
 constexpr double kMinCommonKeyShare = 0.9;
+constexpr double kMinAbsenceZScore = 10;  // Chance gives it to about 1 field in 10,000.
 
 // The first and second derivative of a row's log loss by its logit.
 struct Residual {
@@ -80,6 +81,19 @@ Effect MeasureEffect(const KeyColumn& column, std::span<const Residual> residual
 // A field without an effect of its own keeps about half of the weight, for its interactions.
 double ComputeFieldWeight(const Effect& effect) {
   return std::pow((effect.variance + 0.05) / 0.35, 0.35);
+}
+
+// Returns 0 unless a minority of the rows lack the field, and their label rate differs. If most
+// rows lack it, the inputs of its values already mark the minority.
+double ComputeAbsentWeight(const KeyColumn& column, std::span<const Residual> residuals) {
+  const size_t absent_count = std::ranges::count(column.keys, 0);
+  if (absent_count == 0 || 2 * absent_count > column.keys.size()) return 0;
+  KeyColumn absence{.key_count = 2};
+  absence.keys.reserve(column.keys.size());
+  for (const uint32_t key : column.keys) absence.keys.push_back(key == 0 ? 1 : 0);
+  const Effect effect = MeasureEffect(absence, residuals);
+  if (effect.z_score < kMinAbsenceZScore) return 0;
+  return ComputeFieldWeight(effect) * (1 - effect.match_probability);
 }
 
 // Returns 0 if there is none.
@@ -186,6 +200,7 @@ FieldEffects EstimateFieldEffects(std::span<const KeyColumn> columns,
     const Effect& effect = effects.emplace_back(MeasureEffect(column, residuals));
     FieldEffects::Field& field = result.fields.emplace_back(
         ComputeFieldWeight(effect), effect.match_probability, FindCommonKey(column));
+    field.absent_weight = ComputeAbsentWeight(column, residuals);
     if (field.common_key == 0) continue;
     // The common key has nearly the base rate, and would hide the variance of the others.
     field.rare_weight = ComputeFieldWeight(MeasureEffect(column, residuals, field.common_key));

@@ -27,6 +27,7 @@ struct FieldEffects {
     double match_probability = 0;
     uint32_t common_key = 0;  // The key of nearly all rows, or 0.
     double rare_weight = 1;   // For the other keys, if there is a common one.
+    double absent_weight = 0;  // For key 0, if a minority has it, with another label rate.
   };
   struct Pair {
     size_t first_index = 0;
