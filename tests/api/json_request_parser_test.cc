@@ -174,6 +174,15 @@ TEST_F(JsonRequestParserTest, EnforcesRowAndInputLimits) {
       IsError(kOutOfRange, "65536 inputs"));
 }
 
+TEST_F(JsonRequestParserTest, MalformedProducerMetadataIsRefused) {
+  for (const std::string& metadata :
+       {std::string(30, '1'), std::string(33, '1'), std::string(130, '1'), std::string(32, 'g'),
+        std::string(32, '0')}) {
+    EXPECT_THAT(ParseTrain(fmt::format(R"({{"producer_metadata":"{}"}})", metadata)).status(),
+                IsError(kInvalidArgument, "32 lower-case hexadecimal digits"));
+  }
+}
+
 TEST_F(JsonRequestParserTest, NetworkWithoutFeaturesRefusesTransactions) {
   parser = JsonRequestParser::Create({.layers = {{.end = 10}}});
   EXPECT_THAT(ParseScore(R"({"transactions":[{}]})").status(),
