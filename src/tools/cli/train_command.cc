@@ -111,10 +111,20 @@ void AddTrainCommand(CLI::App& app) {
                   "CSV or JSON Lines files, in order, or - for standard input")
       ->required();
   AddLabelOptions(command, file->table);
-  command.add_option("--id-column", options->id_column,
-                     "Column that identifies each event (default: that of an earlier run)");
-  command.add_option("--time-column", options->time_column,
-                     "Column with each event's time (default: that of an earlier run)");
+  CLI::Option* id_column =
+      command.add_option("--id-column", options->id_column,
+                         "Column that identifies each event (default: that of an earlier run)");
+  CLI::Option* time_column =
+      command.add_option("--time-column", options->time_column,
+                         "Column with each event's time (default: that of an earlier run)");
+  command
+      .add_flag("--no-id-column", options->omits_id_column,
+                "Do not use the id column of an earlier run")
+      ->excludes(id_column);
+  command
+      .add_flag("--no-time-column", options->omits_time_column,
+                "Do not use the time column of an earlier run")
+      ->excludes(time_column);
   command
       .add_option("--assume", options->statements,
                   "Where the cluster cannot tell which rows are new: new, learned-rows=N or "

@@ -1,12 +1,14 @@
 #include "tools/file_training/row_identity.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <span>
 
 #include "api/http/json_text.h"
 #include "base/bytes.h"
@@ -20,29 +22,32 @@ bool IsDigits(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
 }
 
-// Removes only what no writer uses to distinguish ids: surrounding spaces, and the ".0" that pandas
-// gives an integer column with a missing value.
-std::string_view TrimId(std::string_view id) {
-  const absl::string_view stripped = absl::StripAsciiWhitespace({id.data(), id.size()});
-  id = {stripped.data(), stripped.size()};
+// Removes the ".0" that pandas gives an integer column with a missing value. No writer uses it to
+// distinguish ids.
+std::string_view RemoveZeroFraction(std::string_view id) {
   if (id.ends_with(".0") && IsDigits(id.substr(0, id.size() - 2))) id.remove_suffix(2);
   return id;
 }
 
-// Also removes what some programs change and others treat as significant.
-StatusOr<std::string> NormalizeId(std::string_view id, std::string& buffer) {
-  constexpr size_t kUuidDigitCount = 32;
-  if (model::IsMissingValue(id)) return absl::InvalidArgumentError("the id is empty");
-  const StatusOr<std::string_view> canonical = model::CanonicalizeCategory(id, buffer);
-  // A hexadecimal id such as 12e45678 is no number, but it has no sign either.
-  if (!canonical.ok() && id.contains('+')) return canonical.status();
-  std::string text = NormalizeText(canonical.value_or(id));
-  if (text.empty()) return absl::InvalidArgumentError("the id is empty");
-  if (IsDigits(text)) text.erase(0, text.find_first_not_of('0'));
-  if (text.size() > kUuidDigitCount) {
-    std::erase_if(text, [](char byte) { return byte == '-' || byte == '{' || byte == '}'; });
-  }
-  return text;
+// Exporters write ="007" or '007, so that a spreadsheet keeps the id as text.
+std::string_view RemoveTextMarker(std::string_view id) {
+  if (id.size() > 2 && id.starts_with("=\"") && id.ends_with('"'))
+    return id.substr(2, id.size() - 3);
+  return id.starts_with('\'') ? id.substr(1) : id;
+}
+
+// Returns "1234567" for "1,234,567", and any other text unchanged. `text` is a canonical category,
+// so its no-break spaces are spaces.
+std::string RemoveThousandsSeparators(std::string_view text) {
+  const size_t offset = text.find_first_of(",.' ");
+  if (offset > 3) return std::string(text);
+  const std::vector<std::string> groups = absl::StrSplit(std::string(text), text[offset]);
+  const auto is_full_group = [](const std::string& group) {
+    return group.size() == 3 && IsDigits(group);
+  };
+  const bool is_grouped =
+      IsDigits(groups.front()) && std::ranges::all_of(std::span(groups).subspan(1), is_full_group);
+  return is_grouped ? absl::StrJoin(groups, "") : std::string(text);
 }
 
 // pandas writes JSON with 10 decimal digits, and CSV with all.
@@ -50,6 +55,25 @@ double RoundDecimals(double value) {
   constexpr double kScale = 1e10;
   const double whole = std::trunc(value);
   return whole + std::nearbyint((value - whole) * kScale) / kScale + 0.0;
+}
+
+// Removes what some programs change and others treat as significant. Fails for a float that may
+// have lost digits.
+StatusOr<std::string> NormalizeId(std::string_view id, std::string& buffer) {
+  constexpr size_t kUuidDigitCount = 32;
+  ASSIGN_OR_RETURN(const std::string_view canonical,
+                   model::CanonicalizeCategory(RemoveTextMarker(id), buffer));
+  std::string text = NormalizeText(RemoveThousandsSeparators(canonical));
+  if (text.empty()) return absl::InvalidArgumentError("the id is empty");
+  // pandas writes the id 1711930000.101 to JSON as 1711930000.1010000706.
+  if (const auto number = text.contains('.') ? api::ParseFiniteNumber(text) : std::nullopt) {
+    text = fmt::to_string(RoundDecimals(*number));
+  }
+  if (IsDigits(text)) text.erase(0, text.find_first_not_of('0'));
+  if (text.size() > kUuidDigitCount) {
+    std::erase_if(text, [](char byte) { return byte == '-' || byte == '{' || byte == '}'; });
+  }
+  return text;
 }
 
 }  // namespace
@@ -106,8 +130,10 @@ void RowKeyHasher::AppendField(size_t slot, const std::string& text) {
 
 StatusOr<runtime::RowKey> RowKeyHasher::HashRow(std::string_view id, const TableRow& row,
                                                 const std::optional<EventTime>& time) {
-  id = TrimId(id);
+  const absl::string_view stripped = absl::StripAsciiWhitespace({id.data(), id.size()});
+  id = {stripped.data(), stripped.size()};
   ASSIGN_OR_RETURN(const std::string normalized_id, NormalizeId(id, buffer_));
+  id = RemoveZeroFraction(id);
   readings_.fill(row.label ? "1" : "0");
   for (size_t slot = 0; slot < row.values.size(); ++slot) AppendField(slot, row.values[slot]);
   if (time) AppendText(fmt::to_string(time->first));

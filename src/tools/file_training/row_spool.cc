@@ -54,6 +54,12 @@ Status CheckSpellings(const model::FeatureSettings& features,
 }  // namespace
 
 StatusOr<RowSpool> RowSpool::Create(std::string id_column, std::string time_column, int64_t now) {
+  if (!id_column.empty() && id_column == time_column) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the column {} cannot be both the id and the time, because formats differ in "
+                     "a time's spelling and precision; declare it only with --time-column",
+                     api::QuoteExcerpt(id_column));
+  }
   RowSpool spool;
   spool.id_column_ = std::move(id_column);
   spool.time_column_ = std::move(time_column);
@@ -68,13 +74,17 @@ Status RowSpool::AddFile(const std::string& path, const ModelDescription& model,
   // The id is then the first of TableRow::ids, and the time the last.
   options.id_columns.clear();
   if (!id_column_.empty()) options.id_columns.push_back(id_column_);
-  if (!time_column_.empty() && time_column_ != id_column_) {
+  if (!time_column_.empty()) {
     options.id_columns.push_back(options.time_column = time_column_);
   }
   ASSIGN_OR_RETURN(RequestRowReader reader, RequestRowReader::Open(path, model, options));
   request_key_ = reader.request_key();
   SpooledFile file{.path = path, .begin = row_count()};
   RETURN_IF_ERROR(ReadRows(reader, file));
+  if (file.row_count() == 0 && options.accepts_empty_input) {
+    on_note("Leaving out this file, which has no rows");
+    return OkStatus();
+  }
   RETURN_IF_ERROR(reader.ReportOmissions(on_note));
   if (file.row_count() == 0) {
     return MakeError(StatusCode::kInvalidArgument, "{} has no rows", GetDisplayName(path));

@@ -32,10 +32,12 @@ struct SpooledFile {
 // Not thread-safe.
 class RowSpool {
  public:
-  // Either column may be empty. Times after `now`, in Unix seconds, are errors.
+  // Either column may be empty, and they must differ. Times after `now`, in Unix seconds, are
+  // errors.
   static StatusOr<RowSpool> Create(std::string id_column, std::string time_column, int64_t now);
 
-  // Reads the input to its end, and reports its summary.
+  // Reads the input to its end, and reports its summary. One without rows is an error, or is left
+  // out of files() with options.accepts_empty_input.
   Status AddFile(const std::string& path, const ModelDescription& model, TableOptions options,
                  const NoteHandler& on_note);
 

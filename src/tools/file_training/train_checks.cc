@@ -28,6 +28,27 @@ Status ScoreRows(BlockingClient& client, RowSpool& spool, std::span<const uint64
 
 }  // namespace
 
+Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan) {
+  const auto has_new_rows = [](const FilePlan& file) { return !file.new_rows.empty(); };
+  if (std::ranges::count_if(plan.files, has_new_rows) < 2) return OkStatus();
+  LabelOrderChecker checker;  // Its line numbers are indices in `spool`.
+  for (const FilePlan& file : plan.files | std::views::filter(has_new_rows)) {
+    for (const uint64_t index : ListSendOrder(file.record)) {
+      checker.AddRow(spool.GetLabel(file.first_row_index + index), file.first_row_index + index);
+    }
+  }
+  const std::optional<LabelOrderChecker::Run> run = checker.FindGroup();
+  if (!run) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the files are grouped by label, which would bias every score: the {} rows from "
+                   "{} to {} are all {}. Put both labels into one file, in time order or with "
+                   "--shuffle, which does not mix files; or pass --keep-order if the events "
+                   "happened in this order",
+                   run->row_count, spool.FormatLines({run->first_line_number}),
+                   spool.FormatLines({run->last_line_number}),
+                   run->label ? "positive" : "negative");
+}
+
 Status CheckShuffledRows(const RowSpool& spool, const SpooledFile& file,
                          std::span<const uint64_t> rows) {
   std::vector<uint64_t> sorted_rows(rows.begin(), rows.end());

@@ -6,8 +6,13 @@
 
 #include "tools/client/blocking_client.h"
 #include "tools/file_training/row_spool.h"
+#include "tools/file_training/send_plan.h"
 
 namespace neurocut::tools {
+
+// Fails if several files have new rows, and their concatenation is grouped by label. A shuffle
+// does not mix files.
+Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan);
 
 // In all of these, `rows` are indices in `spool`, in the order of sending.
 

@@ -77,6 +77,7 @@ class Trainer {
   }
 
   Status CheckNewRows(const SendPlan& plan) {
+    if (options_.table.row_order != RowOrder::kFile) RETURN_IF_ERROR(CheckFileOrder(spool_, plan));
     std::vector<bool> labels;
     for (size_t index = 0; index < plan.files.size(); ++index) {
       const SpooledFile& file = spool_.files()[index];
@@ -133,23 +134,26 @@ class Trainer {
   TrainSummary summary_;
 };
 
-std::string ChooseColumn(std::string_view option, const std::string& given,
+// `kind` is "id" or "time".
+std::string ChooseColumn(std::string_view kind, const std::string& given, bool is_omitted,
                          const std::string& remembered, const NoteHandler& on_note) {
-  if (std::string name = NormalizeText(given); !name.empty()) return name;
+  if (std::string name = NormalizeText(given); !name.empty() || is_omitted) return name;
   if (!remembered.empty()) {
-    on_note(
-        fmt::format("Using {} {}, as an earlier run did", option, api::QuoteExcerpt(remembered)));
+    on_note(fmt::format("Using --{0}-column {1}, as an earlier run did; --no-{0}-column omits it",
+                        kind, api::QuoteExcerpt(remembered)));
   }
   return remembered;
 }
 
 Status CheckInputs(const RowSpool& spool, const TrainOptions& options,
                    const Statements& statements) {
+  if (spool.files().empty()) return absl::InvalidArgumentError("none of the files has a row");
   const bool has_positive_row = std::ranges::any_of(spool.files(), &SpooledFile::positive_count);
-  if (options.table.positive_value && !has_positive_row) {
+  // With --negative, a mistyped --positive fails at the first row that has the real one.
+  if (options.table.positive_value && options.table.negative_values.empty() && !has_positive_row) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "no row has the label {}; check --positive, or write the labels as 0 if all "
-                     "rows are negative",
+                     "no row has the label {}; check --positive, or name the other label with "
+                     "--negative if all rows are negative",
                      api::QuoteExcerpt(*options.table.positive_value));
   }
   if (statements.learned_row_count > spool.row_count()) {
@@ -179,17 +183,19 @@ StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription
     return absl::InvalidArgumentError("--assume learned-rows requires a single file");
   }
   ASSIGN_OR_RETURN(const wire::LearnedRowsReply state, QueryLearnedRows(client));
-  std::string id_column = ChooseColumn("--id-column", options.id_column,
+  std::string id_column = ChooseColumn("id", options.id_column, options.omits_id_column,
                                        state.declaration().id_column(), options.on_note);
-  std::string time_column = ChooseColumn("--time-column", options.time_column,
+  std::string time_column = ChooseColumn("time", options.time_column, options.omits_time_column,
                                          state.declaration().time_column(), options.on_note);
   if (statements.learned_until && time_column.empty()) {
     return absl::InvalidArgumentError("--assume learned-until requires --time-column");
   }
   ASSIGN_OR_RETURN(RowSpool spool,
                    RowSpool::Create(std::move(id_column), std::move(time_column), now));
+  TableOptions table = options.table;
+  table.accepts_empty_input = options.paths.size() > 1;  // Spark writes empty part files.
   for (const std::string& path : options.paths) {
-    RETURN_IF_ERROR(spool.AddFile(path, model, options.table, [&](const std::string& note) {
+    RETURN_IF_ERROR(spool.AddFile(path, model, table, [&](const std::string& note) {
       options.on_note(options.paths.size() > 1 ? fmt::format("{}: {}", path, note) : note);
     }));
   }

@@ -36,6 +36,9 @@ struct TrainOptions {
   // If empty, the column that the cluster remembers, if any.
   std::string id_column;
   std::string time_column;
+  // Whether this run does without the remembered column.
+  bool omits_id_column = false;
+  bool omits_time_column = false;
   std::vector<std::string> statements;     // See Statements::Parse.
   std::optional<std::string> source_name;  // By default each file's base name.
   std::optional<uint32_t> batch_rows;

@@ -57,18 +57,22 @@ Status LabelOrderChecker::CheckShuffle(std::array<uint64_t, 2> file_row_counts) 
   return OkStatus();
 }
 
-Status LabelOrderChecker::CheckOrder() const {
+std::optional<LabelOrderChecker::Run> LabelOrderChecker::FindGroup() const {
   for (const bool label : {true, false}) {
-    const Run& run = longest_runs_[label];
-    if (!IsGroup(run, row_counts_)) continue;
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the file is grouped by label, which would bias every score: lines {} to {} "
-                     "hold {} of the {} {} rows, and no other; pass --shuffle, or --keep-order if "
-                     "the events happened in this order",
-                     run.first_line_number, run.last_line_number, run.row_count, row_counts_[label],
-                     label ? "positive" : "negative");
+    if (IsGroup(longest_runs_[label], row_counts_)) return longest_runs_[label];
   }
-  return OkStatus();
+  return std::nullopt;
+}
+
+Status LabelOrderChecker::CheckOrder() const {
+  const std::optional<Run> run = FindGroup();
+  if (!run) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the file is grouped by label, which would bias every score: lines {} to {} "
+                   "hold {} of the {} {} rows, and no other; pass --shuffle, or --keep-order if "
+                   "the events happened in this order",
+                   run->first_line_number, run->last_line_number, run->row_count,
+                   row_counts_[run->label], run->label ? "positive" : "negative");
 }
 
 }  // namespace neurocut::tools

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/status.h"
 
@@ -12,14 +13,6 @@ namespace neurocut::tools {
 // Not thread-safe.
 class LabelOrderChecker {
  public:
-  void AddRow(bool label, uint64_t line_number);
-  // Fails for a run that a random order would not have, and that is long enough to matter.
-  Status CheckOrder() const;
-  // For the last rows of a file that has `file_row_counts` by label, if only they are shuffled.
-  // Fails for such a run whose label would still be over twice as common as in the file.
-  Status CheckShuffle(std::array<uint64_t, 2> file_row_counts) const;
-
- private:
   struct Run {
     bool label = false;
     uint64_t row_count = 0;
@@ -27,6 +20,16 @@ class LabelOrderChecker {
     uint64_t last_line_number = 0;
   };
 
+  void AddRow(bool label, uint64_t line_number);
+  // Returns a run that a random order would not have, and that is long enough to matter.
+  std::optional<Run> FindGroup() const;
+  // Fails if there is such a run.
+  Status CheckOrder() const;
+  // For the last rows of a file that has `file_row_counts` by label, if only they are shuffled.
+  // Fails for such a run whose label would still be over twice as common as in the file.
+  Status CheckShuffle(std::array<uint64_t, 2> file_row_counts) const;
+
+ private:
   static bool IsGroup(const Run& run, std::array<uint64_t, 2> row_counts);
 
   Run current_run_;

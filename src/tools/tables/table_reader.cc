@@ -35,7 +35,7 @@ Status ReadCellText(api::JsonValue& value, std::string_view key, std::string_vie
 
 class JsonLinesReader final : public TableReader {
  public:
-  // `lines` is at the first row.
+  // `lines` is at the first row, or at the end of an empty input.
   JsonLinesReader(LineReader lines, TableOptions options)
       : lines_(std::move(lines)), columns_(std::move(options)) {}
 
@@ -102,13 +102,16 @@ class JsonLinesReader final : public TableReader {
   LineReader lines_;
   ColumnMap columns_;
   simdjson::ondemand::parser parser_;
-  bool is_at_first_row_ = true;
+  bool is_at_first_row_ = !lines_.line().empty();
 };
 
 StatusOr<std::unique_ptr<TableReader>> OpenInFileOrder(const std::string& path,
                                                        TableOptions options) {
   ASSIGN_OR_RETURN(LineReader lines, LineReader::Open(path, options.on_slow_input));
   ASSIGN_OR_RETURN(const bool has_line, lines.ReadNonBlankLine());
+  if (!has_line && options.accepts_empty_input) {
+    return std::make_unique<JsonLinesReader>(std::move(lines), std::move(options));
+  }
   if (!has_line) return MakeError(StatusCode::kInvalidArgument, "{} is empty", lines.name());
   const std::string_view start =
       std::string_view(lines.line()).substr(lines.line().find_first_not_of(" \t\r"), 2);

@@ -46,6 +46,8 @@ struct TableOptions {
   bool has_quoted_line_breaks = false;
   // Each numeric field holds a JSON array of numbers. Requires JSON Lines.
   bool has_array_values = false;
+  // An input without even a header has no rows. Otherwise it is an error.
+  bool accepts_empty_input = false;
   // Fill TableRow::other_cells and nested_keys.
   bool keeps_other_cells = false;
   RowOrder row_order = RowOrder::kFile;
