@@ -19,7 +19,15 @@ constexpr double kQuantileInputScale = 0.625;
 constexpr double kFineBucketsPerPosition = 4;
 
 // Tells apart the inputs of a field that has several. Stored models depend on the values.
-enum class Part : uint8_t { kDeviation, kQuantile, kFineBucket, kCrossKey, kWeekday, kHour, kAbsent };
+enum class Part : uint8_t {
+  kDeviation,
+  kQuantile,
+  kFineBucket,
+  kCrossKey,
+  kWeekday,
+  kHour,
+  kAbsent
+};
 
 uint64_t HashPart(const Field& field, Part part, uint32_t index) {
   const std::array<uint32_t, 2> key = {std::to_underlying(part), index};

@@ -55,7 +55,9 @@ def model_file(directory):
     assert features["timestamps"] == ["time"]
     assert features["crosses"][0]["fields"] == ["shop", "amount"]
     assert features["encodings"][-1]["common"]["value"] == "passed"
-    assert "absent_weight" in next(entry for entry in features["encodings"] if entry["field"] == "tip")
+    assert "absent_weight" in next(
+        entry for entry in features["encodings"] if entry["field"] == "tip"
+    )
     # Small enough to replay in Python, and for inputs to collide.
     text = re.sub(r"linear_inputs = \d+", "linear_inputs = 100", text)
     (directory / "model.toml").write_text(re.sub(r"neurons = \d+", "neurons = 300", text))

@@ -96,7 +96,8 @@ model::FeatureSettings DraftEncodings(std::span<const DraftedField> fields,
   const FieldEffects effects = EstimateFieldEffects(columns, labels, threads);
   for (size_t index = 0; index < fields.size(); ++index) {
     model::FieldEncoding& encoding = features.encodings[index];
-    const auto [weight, match_probability, common_key, rare_weight, absent_weight] = effects.fields[index];
+    const auto [weight, match_probability, common_key, rare_weight, absent_weight] =
+        effects.fields[index];
     if (absent_weight > 0) encoding.absent_weight = RoundWeight(absent_weight);
     // With quantiles, the encoder discounts frequent values itself.
     if (!encoding.quantiles.empty()) {

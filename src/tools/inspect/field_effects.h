@@ -25,8 +25,8 @@ struct FieldEffects {
     double weight = 1;
     // The probability that two rows have the same value. Near 1, the field's inputs act as a bias.
     double match_probability = 0;
-    uint32_t common_key = 0;  // The key of nearly all rows, or 0.
-    double rare_weight = 1;   // For the other keys, if there is a common one.
+    uint32_t common_key = 0;   // The key of nearly all rows, or 0.
+    double rare_weight = 1;    // For the other keys, if there is a common one.
     double absent_weight = 0;  // For key 0, if a minority has it, with another label rate.
   };
   struct Pair {
