@@ -1,5 +1,7 @@
 # Applying a file exactly once
 
+[row-identity.md](row-identity.md) has replaced this design.
+
 ## Problem
 
 `neurocut train` must apply no row twice when it runs again, even if the file was saved in another format or

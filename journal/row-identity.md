@@ -1,0 +1,57 @@
+# Which rows of a file are new
+
+## Problem
+
+In `e6a0ecc`, `train` decided from similar rows whether a file repeated an earlier one: anchors, up to five keys for each row, inferred id columns,
+and thresholds on shares ([file-producer-ids.md](file-producer-ids.md)). That took 4,468 lines, and the README still listed seven known issues, in
+which rows were learned twice, skipped or refused. Dozens of `bug-*.md` files each add a rule for the counterexample to the rule before. The cause is not a missing rule. Equal fields can be one event or
+two, and only the user knows which.
+
+## Decision
+
+A row is sent only with a proof or a statement ([the rules](../docs/training-files.md)). The client has about 2,100 lines, and the controllers' part about 950.
+
+| Question | Options | Choice |
+|---|---|---|
+| How a rerun knows which rows a run has sent | Batches numbered by position leave a gap for each skipped batch, and a producer may have 4,096. Numbering only the new rows loses the mapping to rows once the ids have expired. A key for each row without an id would evict real ids, and fail beyond 8 million rows. | A batch claims a range of sequences: the offsets of its rows and of the skipped ones after them. There are no gaps, and the batch size no longer matters. |
+| How a longer file finds its earlier runs | By name, a daily `export.csv` has an endless chain, and a renamed copy is not found. | One chain of producers for each first row. The name is in the metadata, because a one-row file can be the start of an unrelated one. |
+| Two keys for each row | Two independent keys need two queries, and cannot tell a respelled id from changed values. | One entry with the normalized id and 64 bits of content, half of them for the exact id. Case-sensitive ids, such as base 62 counters, would otherwise be refused with no remedy but to skip them. |
+| Concurrent runs | Refusing a batch after any other run's batch serializes all files. | The coordinator refuses only for an equal id, the same source, an expired id of another run, rows that neither ids nor times can compare, or a rollback. |
+| Streams in the pages | Controllers migrate a snapshot at different versions, so their pages would differ. | A bounded list of version spans outside the pages. Merging spans can only cause refusals. |
+| One statement after an upgrade | `new` says nothing about later files. The time of the upgrade would be a sound horizon, but refuses the next daily file, which covers that day. | `learned-until` is remembered. |
+| `--producer-id` | As the batches' producer id, it hides a source from a run with another id. | It only names the source. |
+
+**A source's proof can lapse.** The first plan let a source resume and grow without any check. But if a file is interrupted and its rest is trained as another file, with
+a true `--assume new`, then the resumed run learns that rest twice. So a run stores the version of its search, and its remaining and appended rows
+are proven against what others have added since. The cost: a growing file without ids or times needs a statement after any other file or stream batch.
+A run that skipped rows by id or statement gives no such proof, because the skipped ids may have expired, even through its own keys.
+
+## What went wrong
+
+- One hash of each number, rounded to 10 decimals, refused 45 of 1,500 float32 rows that pandas had saved in two formats. The shortest text of a float32 and its exact value
+  round differently, and no coarser grid avoids every boundary. Such rows now carry both readings in 15 and 16 bits. So about one changed row in 20,000 of them is skipped instead of refused.
+- A remembered statement counted as proof, and so overrode a later statement that corrected it.
+- A search that read a source's runs just before another run's first batch, and the horizon just after it, refused a valid file. It is now repeated.
+- A query for the undone batches of a run read the pages, and so failed once they had expired. The producer query's `rolled_back_ranges` replaced it.
+- The property test passed at once, which proved little. Of nine checks that were disabled in turn, it missed two in 40 seeds: the exclusion of two runs of one source, which matters only with a
+  statement, and a rollback whose undone batches are unknown. Each now has a test of its own. With all checks on, 600 seeds pass.
+
+## Measurements
+
+Generated CSV rows with an id, a time and three fields; 5,000 neurons on one server; 4 cores of a busy 32-core machine, shared with tests. "Next" is a second file of as many new rows, and "again" is the first
+file once more. Cells give seconds, and the CPU seconds of `train` in brackets. The 200,000 rows ran three times, alternating, and the 2 million only once.
+
+| Rows | Program | First | Next | Again | Peak MB |
+|---|---|---|---|---|---|
+| 200,000 | `e6a0ecc` | 17.8 to 19.4 (2.8) | 20.5 to 22.0 (2.9) | 1.8 to 2.1 | 42 |
+| | No columns | 14.7 to 16.5 (0.7) | 14.9 to 15.7 (0.6) | 0.3 to 0.4 | 29 |
+| | Id and time | 14.2 to 16.3 (1.0) | 14.0 to 20.4 (0.9) | 0.5 to 0.7 | 40 |
+| 2,000,000 | `e6a0ecc` | 156 (21) | 247 (19) | 25 | 352 |
+| | No columns | 122 (4.9) | 115 (5.3) | 3.1 | 125 |
+| | Id and time | 140 (9.2) | 134 (8.9) | 6.0 | 238 |
+
+Over 90% of a run with new rows is now the steps. Reading the second 2 million rows and searching for their ids took 9 s, against 32 s. The client sorts the ids,
+and a page's filter is indexed by their high bits, so that a query touches few cache lines of each page.
+
+One run checked the real limits, with `--step-rows 10000`. A file of 9 million rows took 289 s, and the first 528,000 ids expired. An extract of those was refused, and
+the whole file was skipped in 27 s. A window of 1 million known and 200,000 new rows needed no option, and took 16 s.
