@@ -57,6 +57,23 @@ def test_damaged_settings_of_a_snapshot_give_no_score(start_cluster, tmp_path):
     assert_damage_is_named(audited, path, version)
 
 
+def test_snapshots_reproduce_scores_in_every_state_of_the_guards(start_cluster, tmp_path):
+    guards = '[guards]\nmax_positive_run = 150\nrequired_fields = ["terminal"]\n'
+    (tmp_path / "guarded.toml").write_text(WEIGHTED_MODEL + guards)
+    audited = AuditedCluster(start_cluster(model=tmp_path / "guarded.toml", servers=1), tmp_path)
+    # Each snapshot has the cluster's label run, and also the results of the actions before it.
+    for arguments in ["show"], ["set", "--max-positive-run=0"], ["suspend"]:
+        audited.cluster.run_client("guards", *arguments)
+        audited.train_batch()
+        old_snapshots = list_snapshots(audited.archive)
+        audited.update_archive(snapshot_rows=1)
+        assert list_snapshots(audited.archive) != old_snapshots
+        audited.train_and_score()
+        audited.update_archive()
+        audited.assert_reproduces(audited.replies[-1])
+    run_neurocut("archive", audited.archive, "--check")
+
+
 @pytest.mark.parametrize("name", ["frozen", "unfrozen"])
 def test_snapshots_without_a_checksum_are_compared_with_the_manifest(
     manage_cluster, tmp_path, name

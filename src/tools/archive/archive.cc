@@ -80,6 +80,7 @@ std::string FormatFixedSettings(model::ModelSettings settings) {
   settings.initial_version = Version();
   settings.initial_applied_rows = 0;
   settings.initial_applied_batch_table_hash.reset();
+  settings.guards = {.required_fields = std::move(settings.guards.required_fields)};
   for (model::LayerSettings& layer : settings.layers) {
     layer.initial_threshold = layer.connection_rate = layer.bias_rate = layer.clip =
         layer.output_rate = 0;
