@@ -66,6 +66,24 @@ def test_action_that_a_proxy_held_is_dropped(start_cluster):
     assert list_request_ids(gateway) == []
 
 
+def test_held_action_with_a_seen_version_is_dropped_after_a_takeover(start_cluster):
+    """No other action intervenes, and the proxy keeps its connection open."""
+    cluster = start_cluster(servers=1)
+    gateway = cluster.get_gateway()
+    status = gateway.get_status()
+    held_action = {"action": "rollback", "to_version": 0, "request_id": "late"}
+    held_action["seen_version"] = status["version"]
+    cluster.kill_node(status["coordinator"])
+    gateway.train_batch(make_batch(0))
+    expected_state = gateway.get_model_state()
+    response = gateway.send_request(ACTIONS_PATH, held_action)
+    assert response.status_code == 504
+    assert "seen_version" in response.body["error"]["message"]
+    wait_for_commits(gateway, 15)
+    assert list_request_ids(gateway) == []
+    assert gateway.get_model_state() == expected_state
+
+
 def test_command_passes_a_round_robin_proxy_with_one_broken_gateway(start_cluster):
     gateway = start_cluster(servers=1).get_gateway()
     is_broken = itertools.cycle([False, True])

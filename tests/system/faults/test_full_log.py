@@ -68,7 +68,11 @@ def test_cold_start_after_etcd_has_preallocated_all_free_space(create_scenario):
     assert cluster.get_gateway().train_batch(make_batch(0))["duplicate"]
 
 
-def test_lower_retention_limit_frees_a_full_disk(create_scenario, tmp_path):
+# A large file stays until newer files fill the lower limit, unless that limit is 0.
+@pytest.mark.parametrize(("retain_mb", "newer_byte_count"), [(10, 10_000_000), (0, 0)])
+def test_lower_retention_limit_frees_a_full_disk(
+    create_scenario, tmp_path, retain_mb, newer_byte_count
+):
     scenario = create_scenario(partitions=1, replicas=1, checkpoint_interval_ms=500)
     cluster = scenario.cluster
     directory = mount_small_disk(scenario, "controller-0", 400)
@@ -77,13 +81,12 @@ def test_lower_retention_limit_frees_a_full_disk(create_scenario, tmp_path):
     wait_until(lambda: len([*directory.glob("log/retained-*")]) >= 2, "two log files are retained")
     cluster.kill_nodes("controller-0")
     retained_path, newer_path = sorted(directory.glob("log/retained-*"))[:2]
-    # The newer file fills the lower limit, as the newest files do after a long run.
-    for path, byte_count in (retained_path, OBSOLETE_LOG_BYTES), (newer_path, 10_000_000):
+    for path, byte_count in (retained_path, OBSOLETE_LOG_BYTES), (newer_path, newer_byte_count):
         with path.open("ab") as retained_file:
             retained_file.write(bytes(byte_count))
     find_spare_wal_file(directory).unlink()
     with fill_disk(directory):
-        cluster.run_client("archive", tmp_path / "archive", retain_mb=10)
+        cluster.run_client("archive", tmp_path / "archive", retain_mb=retain_mb)
         cluster.launch_node("controller-0")
         restart_until_healthy(cluster)
         assert not retained_path.exists()
