@@ -137,6 +137,24 @@ def test_train_applies_no_row_of_a_period_that_is_split_by_label(start_cluster, 
     assert cluster.get_gateway().get_model_state()[1] == 6000
 
 
+def test_work_check_of_train_takes_rows_without_a_required_field(start_cluster, tmp_path):
+    """Only a lowered max_visits_per_row makes `train` score its rows first."""
+    model_path, path = tmp_path / "model.toml", tmp_path / "rows.jsonl"
+    rows = [{"terminal": f"t{index}", "fraud": index % 2} for index in range(20)]
+    path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+
+    model_path.write_text(PAYMENT_MODEL + "max_visits_per_row = 90_000\n" + GUARDS)
+    cluster = start_cluster(model=model_path, servers=1)
+    cluster.run_client("train", path, label="fraud")
+    assert cluster.get_gateway().get_model_state()[1] == len(rows)
+
+    model_path.write_text(PAYMENT_MODEL + "max_visits_per_row = 1\n" + GUARDS)
+    cluster = start_cluster(model=model_path, servers=1)
+    error = cluster.run_client("train", path, label="fraud", check=False).stderr
+    assert "line 1: " in error
+    assert "max_visits_per_row" in error
+
+
 def encode_field(number, payload):
     """A length-delimited protobuf field of under 128 bytes."""
     return bytes([number << 3 | 2, len(payload)]) + payload

@@ -1,8 +1,13 @@
 #include "tools/file_training/train_checks.h"
 
-#include <algorithm>
+#include <fmt/ranges.h>
 
+#include <algorithm>
+#include <ranges>
+
+#include "api/json_request_parser.h"
 #include "api/limits.h"
+#include "model/rows.h"
 #include "tools/tables/label_order.h"
 
 namespace neurocut::tools {
@@ -16,11 +21,28 @@ uint64_t CountRowsThatAlwaysFit(const RowSpool& spool) {
   return kMaxRowBytesPerBatch / (spool.max_json_size() + kRowOverheadBytes);
 }
 
-Status ScoreRows(BlockingClient& client, RowSpool& spool, std::span<const uint64_t> rows) {
-  std::string body = fmt::format(R"({{"timeout_ms":10000,"{}":[)", spool.request_key());
+StatusOr<model::RowBatch> EncodeRows(api::JsonRequestParser& parser, uint32_t input_count,
+                                     RowSpool& spool, std::span<const uint64_t> rows) {
+  std::string body = fmt::format(R"({{"{}":[)", spool.request_key());
   for (const uint64_t row : rows) {
     RETURN_IF_ERROR(spool.AppendJson(row, body));
     body += ',';
+  }
+  body.back() = ']';
+  ASSIGN_OR_RETURN(const runtime::ScoreRequest request, parser.ParseScoreRequest(body += '}'));
+  model::RowBatch batch;
+  RETURN_IF_ERROR(batch.AppendEncoded(request.rows, input_count));
+  return batch;
+}
+
+// Sends raw inputs, because a row to learn may lack a field that a scored transaction must have.
+Status ScoreRows(BlockingClient& client, const model::RowBatch& batch) {
+  std::string body = R"({"timeout_ms":10000,"inputs":[)";
+  for (uint32_t row_index = 0; row_index < batch.row_count(); ++row_index) {
+    const std::span<const model::Input> row = batch.GetRow(row_index);
+    body += fmt::format(R"({{"indices":[{}],"values":[{}]}},)",
+                        fmt::join(row | std::views::transform(&model::Input::neuron), ","),
+                        fmt::join(row | std::views::transform(&model::Input::value), ","));
   }
   body.back() = ']';
   return client.Post("/v1/score", body + "}").status();
@@ -75,11 +97,15 @@ Status CheckBatchSizes(const RowSpool& spool, std::span<const uint64_t> rows, ui
   return OkStatus();
 }
 
-Status CheckWorkLimit(BlockingClient& client, RowSpool& spool, std::span<const uint64_t> rows) {
+Status CheckWorkLimit(BlockingClient& client, const ModelDescription& model, RowSpool& spool,
+                      std::span<const uint64_t> rows) {
+  const auto parser = api::JsonRequestParser::Create(
+      {.features = model.features, .layers = {{.end = model.input_count}}});
   size_t request_rows = std::clamp<size_t>(CountRowsThatAlwaysFit(spool), 1, 250);
   while (!rows.empty()) {
     const std::span<const uint64_t> request = rows.first(std::min(request_rows, rows.size()));
-    const Status status = ScoreRows(client, spool, request);
+    const StatusOr<model::RowBatch> batch = EncodeRows(*parser, model.input_count, spool, request);
+    const Status status = batch.ok() ? ScoreRows(client, *batch) : batch.status();
     if (absl::IsPermissionDenied(status)) break;
     if (status.ok()) {
       rows = rows.subspan(request.size());

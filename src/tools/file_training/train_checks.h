@@ -5,6 +5,7 @@
 #include <span>
 
 #include "tools/client/blocking_client.h"
+#include "tools/client/model_description.h"
 #include "tools/file_training/row_spool.h"
 #include "tools/file_training/send_plan.h"
 
@@ -24,6 +25,7 @@ Status CheckShuffledRows(const RowSpool& spool, const SpooledFile& file,
 Status CheckBatchSizes(const RowSpool& spool, std::span<const uint64_t> rows, uint32_t batch_rows);
 
 // Scores `rows`, and fails if one exceeds the work limit. Succeeds if the token cannot score.
-Status CheckWorkLimit(BlockingClient& client, RowSpool& spool, std::span<const uint64_t> rows);
+Status CheckWorkLimit(BlockingClient& client, const ModelDescription& model, RowSpool& spool,
+                      std::span<const uint64_t> rows);
 
 }  // namespace neurocut::tools

@@ -92,7 +92,7 @@ class Trainer {
       RETURN_IF_ERROR(CheckBatchSizes(spool_, rows, ChooseBatchRows(plan.files[index], options_)));
       // This counts as score traffic, so it is done only for a limit that ordinary rows may reach.
       if (model_.max_visits_per_row < model::ModelSettings().max_visits_per_row) {
-        RETURN_IF_ERROR(CheckWorkLimit(client_, spool_, rows));
+        RETURN_IF_ERROR(CheckWorkLimit(client_, model_, spool_, rows));
       }
     }
     if (labels.empty()) return OkStatus();
