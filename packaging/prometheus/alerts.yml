@@ -22,12 +22,13 @@ groups:
       - alert: NeurocutRequestsRefused
         expr: |
           sum by (job, route) (rate(neurocut_http_responses_total{
-            code=~"overloaded|unavailable|stale_version|outcome_unknown|internal"}[2m]))
+            code=~"overloaded|unavailable|stale_version|outcome_unknown|internal"}[2m])
+            or rate(neurocut_http_responses_total{code="cancelled", route=~"score|infer|train"}[2m]))
             / sum by (job, route) (rate(neurocut_http_responses_total[2m])) > 0.01
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Over 1% of {{ $labels.route }} requests are refused or fail.
+          summary: Over 1% of {{ $labels.route }} requests are refused, fail or are abandoned by their clients.
 
       - alert: NeurocutScoreLatencyHigh
         expr: |

@@ -17,6 +17,12 @@ namespace {
 constexpr std::array kScoreStageNames = {"parse",        "queue", "batching",
                                          "version_read", "pass",  "reply"};
 
+// No response has the code "cancelled".
+std::string GetCodeLabel(StatusCode code) {
+  if (code == StatusCode::kCancelled) return "cancelled";
+  return std::string(FindHttpError(&HttpError::code, code).name);
+}
+
 }  // namespace
 
 struct GatewayMetrics::State {
@@ -58,8 +64,9 @@ GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
     if (route.right != Right::kScore && route.right != Right::kTrain) continue;
     // A series that starts at 0 lets rate() count the first refusal.
     for (const HttpError& error : kHttpErrors) {
-      state_->responses.Add({{"route", name}, {"code", std::string(error.name)}});
+      state_->responses.Add({{"route", name}, {"code", GetCodeLabel(error.code)}});
     }
+    state_->responses.Add({{"route", name}, {"code", GetCodeLabel(StatusCode::kCancelled)}});
   }
   auto& stages = prometheus::BuildHistogram()
                      .Name("neurocut_score_stage_seconds")
@@ -80,7 +87,7 @@ void GatewayMetrics::RecordResponse(Operation operation, StatusCode code, size_t
   if (code != StatusCode::kOk) {
     state_->responses
         .Add({{"route", std::string(GetRoute(operation).name)},
-              {"code", std::string(FindHttpError(&HttpError::code, code).name)}})
+              {"code", GetCodeLabel(code)}})
         .Increment();
     return;
   }

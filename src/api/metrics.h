@@ -32,6 +32,7 @@ class GatewayMetrics {
   GatewayMetrics();
   ~GatewayMetrics();
 
+  // kCancelled stands for a request whose connection or gRPC call ended before the response.
   void RecordResponse(Operation operation, StatusCode code, size_t row_count, Duration latency);
   void RecordRescore();
   // Records the duration of each stage of one successful score.

@@ -48,7 +48,14 @@ Status PendingRequest::GetStatus() const {
 }
 
 RequestPipeline::~RequestPipeline() {
-  for (const PendingRequest& request : requests_) thread_.recipients.erase(request.ticket);
+  for (const PendingRequest& request : requests_) {
+    thread_.recipients.erase(request.ticket);
+    if (request.is_interim) continue;
+    // A refused request keeps its code, so that a client without a token cannot raise an alert.
+    const Status status = request.GetStatus();
+    server_.metrics.RecordResponse(request.operation,
+                                   status.ok() ? StatusCode::kCancelled : status.code(), 0, {});
+  }
   server_.buffered_bytes -= reported_byte_count_;
   session_.usage().buffered_bytes -= reported_byte_count_;
   cancellation_.request_stop();
@@ -217,6 +224,7 @@ void RequestPipeline::SubmitBody(size_t request_index, ParsedBody body, TimePoin
   PendingRequest& request = requests_[request_index];
   request.format = std::move(body.format);
   if (auto* score = std::get_if<runtime::ScoreRequest>(&body.content)) {
+    score->timeout = std::min(score->timeout, request.deadline - request.received_at);
     if (now >= request.received_at + score->timeout) {
       request.reply = absl::UnavailableError("the timeout passed before the body was parsed");
       return;

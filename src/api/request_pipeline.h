@@ -27,6 +27,7 @@ struct PendingRequest {
   bool is_query = false;            // Counts toward HttpLimits::max_pipelined_queries.
   bool has_inference_path = false;  // Under /v2, whether or not the path is known.
   TimePoint received_at;
+  TimePoint deadline = kDistantFuture;  // The client's. It can shorten a score's timeout.
   std::optional<TimePoint> parse_end_time;  // Set only for a score whose stages are recorded.
   size_t row_count = 0;
   size_t byte_count = 0;
@@ -49,7 +50,8 @@ class RequestPipeline {
   RequestPipeline(ThreadContext& thread, Session& session) : thread_(thread), session_(session) {}
   RequestPipeline(const RequestPipeline&) = delete;
   RequestPipeline& operator=(const RequestPipeline&) = delete;
-  // Cancels the parsing, the scores and the admin requests in progress.
+  // Cancels the parsing, the scores and the admin requests in progress. Records the requests
+  // without a response in the metrics.
   ~RequestPipeline();
 
   Session& session() { return session_; }

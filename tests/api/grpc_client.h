@@ -46,7 +46,11 @@ class GrpcClient {
           GetCall(self, id).close_code = code;
           return 0;
         });
-    nghttp2_session_client_new(&session_, callbacks, this);
+    nghttp2_option* options = nullptr;
+    nghttp2_option_new(&options);
+    nghttp2_option_set_max_send_header_block_length(options, 1 << 20);
+    nghttp2_session_client_new2(&session_, callbacks, this, options);
+    nghttp2_option_del(options);
     nghttp2_session_callbacks_del(callbacks);
     const nghttp2_settings_entry window = {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, window_bytes};
     nghttp2_submit_settings(session_, 0, &window, 1);
@@ -61,17 +65,24 @@ class GrpcClient {
     return bytes + message;
   }
 
+  // Adds these fields to the header of each later call.
+  void SetMetadata(std::multimap<std::string, std::string> metadata) {
+    metadata_ = std::move(metadata);
+  }
+
   // Returns once `body` is sent, or the call is closed.
   Call& StartCall(const std::string& method, std::string_view body, bool ends_input = true,
                   const std::string& authorization = "none") {
-    std::pair<std::string, std::string> texts[] = {
+    std::vector<std::pair<std::string, std::string>> texts = {
         {":method", "POST"},
         {":scheme", "http"},
         {":authority", "gateway"},
         {":path", method.starts_with('/') ? method : "/inference.GRPCInferenceService/" + method},
         {"content-type", "application/grpc"},
         {"authorization", authorization}};
+    texts.insert(texts.end(), metadata_.begin(), metadata_.end());
     std::vector<nghttp2_nv> fields;
+    fields.reserve(texts.size());
     for (auto& [name, value] : texts) {
       fields.push_back({reinterpret_cast<uint8_t*>(name.data()),
                         reinterpret_cast<uint8_t*>(value.data()), name.size(), value.size()});
@@ -114,8 +125,23 @@ class GrpcClient {
     RunUntil([&] { return call.close_code.has_value(); });
   }
 
+  // Sends RST_STREAM even if the call is closed, as when the frame crosses the call's status.
+  void SendReset(const Call& call) {
+    std::string frame("\0\0\4\3\0", 5);
+    AppendValue(frame, std::byteswap(call.id));
+    AppendValue(frame, std::byteswap<uint32_t>(NGHTTP2_CANCEL));
+    socket_.Send(frame);
+  }
+
+  bool HasGoaway() const { return nghttp2_session_check_request_allowed(session_) == 0; }
+
   void WaitForGoaway() {
-    RunUntil([this] { return nghttp2_session_check_request_allowed(session_) == 0; });
+    RunUntil([this] { return HasGoaway(); });
+  }
+
+  void WaitForClose() {
+    while (!socket_.ReceiveRaw().empty()) {
+    }
   }
 
  private:
@@ -150,6 +176,7 @@ class GrpcClient {
   SocketClient socket_;
   nghttp2_session* session_ = nullptr;
   std::map<int32_t, Call> calls_;
+  std::multimap<std::string, std::string> metadata_;
   std::string_view body_;
   bool ends_input_ = false;
 };

@@ -1,4 +1,6 @@
 // Freshness, version order, rights and limits over gRPC.
+#include "api/grpc/grpc_codec.h"
+#include "api/grpc/reset_limiter.h"
 #include "api/inference/open_inference.pb.h"
 #include "tests/api/fake_service.h"
 #include "tests/api/grpc_client.h"
@@ -47,6 +49,16 @@ class GrpcTest : public GatewayFixture {
     const int code = client.ReceiveStatusCode(call);
     error_message = call.fields["grpc-message"];
     return static_cast<StatusCode>(code);
+  }
+
+  void WaitForResponseCount(std::string_view route, std::string_view code, int count) {
+    const std::string line =
+        fmt::format("responses_total{{code=\"{}\",route=\"{}\"}} {}\n", code, route, count);
+    SocketClient client(GetEndpoint());
+    const TimePoint deadline = BootClock::now() + 30s;
+    while (!client.Exchange(FormatGet("/metrics")).body.contains(line)) {
+      ASSERT_LT(BootClock::now(), deadline) << "/metrics lacks " << line;
+    }
   }
 
   std::string error_message;
@@ -198,6 +210,109 @@ TEST_F(GrpcTest, ReadinessIsFalseWhileScoresAreRefused) {
     EXPECT_EQ(client.ReceiveMessage<inference::ServerReadyResponse>(call).value().ready(),
               is_ready);
   }
+}
+
+TEST_F(GrpcTest, MetricsCountAbandonedRequestsOfBothProtocols) {
+  service.HoldScores();
+  WaitForResponseCount("score", "cancelled", 0);
+  GrpcClient client(GetEndpoint());
+  auto& call = client.StartCall("ModelInfer", Frame(MakeRequest(1)));
+  const FakeService::ScoreCall grpc_score = service.TakeScoreCall();
+  client.CancelCall(call);
+  client.CancelCall(client.StartCall("ModelInfer", std::string(2, '\0'), /*ends_input=*/false));
+  client.CancelCall(client.StartCall("ModelStreamInfer", "", /*ends_input=*/false));
+  SocketClient(GetEndpoint()).Send(FormatScore(1) + FormatScore(2) + FormatPost("/v1/score", "{"));
+  WaitForResponseCount("score", "cancelled", 2);
+  WaitForResponseCount("score", "invalid_argument", 1);
+  WaitForResponseCount("infer", "cancelled", 2);
+}
+
+TEST(GrpcTimeoutTest, ParsesEachUnitAndRefusesOtherText) {
+  for (const auto& [text, expected] : std::map<std::string, Duration>{
+           {"2H", 2h}, {"2M", 2min}, {"2S", 2s}, {"50m", 50ms}, {"2u", 2us}, {"0n", 0ns}}) {
+    EXPECT_EQ(ParseGrpcTimeout(text).value(), expected) << text;
+  }
+  EXPECT_GT(ParseGrpcTimeout("99999999H").value(), 24h * 365);
+  for (const char* text : {"", "m", "50", "-1m", "1.5S", "5ms", " 5m", "99999999999999999999n"}) {
+    EXPECT_THAT(ParseGrpcTimeout(text).status(), IsError(kInvalidArgument, "grpc-timeout")) << text;
+  }
+}
+
+TEST_F(GrpcTest, TheServiceGetsTheShorterOfTheDeadlineAndTimeoutMs) {
+  service.HoldScores();
+  GrpcClient client(GetEndpoint());
+  for (const char* method : {"ModelInfer", "ModelStreamInfer"}) {
+    for (const auto& [text, max_timeout] : {std::pair("30S", 30s), std::pair("1H", 60s)}) {
+      client.SetMetadata({{"grpc-timeout", text}});
+      auto& call = client.StartCall(method, Frame(MakeRequest(1)));
+      FakeService::ScoreCall score = service.TakeScoreCall();
+      EXPECT_LE(score.request.timeout, max_timeout);
+      EXPECT_GT(score.request.timeout, max_timeout / 2);
+      score.Reply(1);
+      EXPECT_EQ(client.ReceiveStatusCode(call), 0);
+    }
+  }
+}
+
+TEST_F(GrpcTest, AnExpiredCallEndsWithoutAScore) {
+  service.HoldScores();
+  GrpcClient client(GetEndpoint());
+  client.SetMetadata({{"grpc-timeout", "0n"}});
+  for (const char* method : {"ModelInfer", "ModelStreamInfer"}) {
+    auto& call = client.StartCall(method, Frame(MakeRequest(1)), /*ends_input=*/false);
+    EXPECT_EQ(static_cast<StatusCode>(client.ReceiveStatusCode(call)), kDeadlineExceeded);
+  }
+  EXPECT_EQ(service.CountHeldScores(), 0);
+  WaitForResponseCount("infer", "cancelled", 1);
+}
+
+TEST_F(GrpcTest, ResetsAtDeadlinesKeepTheConnection) {
+  GrpcClient client(GetEndpoint());
+  client.SetMetadata({{"grpc-timeout", "20m"}});
+  for (int round = 0; round < 3; ++round) {
+    std::vector<GrpcClient::Call*> calls(ResetLimiter::kBurstResetCount / 2);
+    for (auto& call : calls) call = &client.StartCall("ModelInfer", "x", /*ends_input=*/false);
+    for (GrpcClient::Call* call : calls) {
+      ASSERT_EQ(static_cast<StatusCode>(client.ReceiveStatusCode(*call)), kDeadlineExceeded);
+      client.SendReset(*call);
+    }
+  }
+  client.SetMetadata({});
+  EXPECT_EQ(client.ReceiveStatusCode(client.StartCall("ModelInfer", Frame(MakeRequest(1)))), 0);
+  EXPECT_FALSE(client.HasGoaway());
+}
+
+TEST_F(GrpcTest, ResetsBeforeDeadlinesCauseGoaway) {
+  for (const bool has_timeout : {false, true}) {
+    GrpcClient client(GetEndpoint());
+    if (has_timeout) client.SetMetadata({{"grpc-timeout", "1H"}});
+    for (int count = 0; count < 2 * ResetLimiter::kBurstResetCount; ++count) {
+      client.CancelCall(client.StartCall("ModelInfer", "x", /*ends_input=*/false));
+    }
+    client.WaitForGoaway();
+  }
+}
+
+TEST_F(GrpcTest, OversizedMetadataFailsOnlyItsCall) {
+  service.HoldScores();
+  GrpcClient client(GetEndpoint());
+  auto& valid_call = client.StartCall("ModelInfer", Frame(MakeRequest(1)));
+  FakeService::ScoreCall score = service.TakeScoreCall();
+  client.SetMetadata({{"baggage", std::string(60'000, 'x')}});
+  auto& oversized_call = client.StartCall("ModelInfer", Frame(MakeRequest(2)));
+  EXPECT_EQ(static_cast<StatusCode>(client.ReceiveStatusCode(oversized_call)), kOutOfRange);
+  EXPECT_THAT(oversized_call.fields["grpc-message"], HasSubstr("limit of 16384"));
+  score.Reply(1);
+  EXPECT_EQ(client.ReceiveStatusCode(valid_call), 0);
+}
+
+TEST_F(GrpcTest, AHeaderThatHpackExpandsBeyondTheHardLimitClosesTheConnection) {
+  GrpcClient client(GetEndpoint());
+  std::multimap<std::string, std::string> metadata;
+  for (int count = 0; count < 100; ++count) metadata.emplace("baggage", std::string(2000, 'x'));
+  client.SetMetadata(std::move(metadata));
+  client.StartCall("ModelInfer", Frame(MakeRequest(1)));
+  client.WaitForClose();
 }
 
 }  // namespace

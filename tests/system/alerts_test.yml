@@ -231,3 +231,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="NeurocutLabelRunExceeded", label="negative"}', value: 1}
           - {labels: '{alertname="NeurocutRequiredFieldSuspended"}', value: 1}
+
+  - name: abandoned scores alert, and abandoned probes, which need no token, do not
+    interval: 1m
+    input_series:
+      - series: 'neurocut_http_responses_total{job="neurocut", route="infer", code="ok"}'
+        values: 0+1000x10
+      - series: 'neurocut_http_responses_total{job="neurocut", route="infer", code="cancelled"}'
+        values: 0+20x10
+      - series: 'neurocut_http_responses_total{job="neurocut", route="ready", code="cancelled"}'
+        values: 0+20x10
+    promql_expr_test:
+      - expr: max by (alertname, route) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="NeurocutRequestsRefused", route="infer"}', value: 1}

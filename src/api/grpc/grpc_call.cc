@@ -16,22 +16,50 @@ constexpr Duration kWatchInterval = 1s;
 
 }  // namespace
 
-void GrpcCall::Start(std::string_view path, std::string_view authorization,
-                     std::string commit_token) {
-  commit_token_ = std::move(commit_token);
-  const auto check_access = [&]() -> Status {
-    const StatusOr<Rights> rights = pipeline_.Authenticate(authorization);
-    const StatusOr<GrpcMethod> method = FindGrpcMethod(path);
-    method_ = method.value_or(GrpcMethod());
-    if (const Right right = GetRoute(method_.operation).right; right != Right::kNone) {
-      RETURN_IF_ERROR(rights.status());
-      RETURN_IF_ERROR(method.status());
-      RETURN_IF_ERROR(CheckRight(*rights, right));
-    }
-    return pipeline_.CheckBufferLimit();
-  };
-  if (Status status = check_access(); !status.ok()) Fail(std::move(status));
+GrpcCall::~GrpcCall() { RecordUnstartedRequest(); }
+
+// The pipeline records the requests that have reached it.
+void GrpcCall::RecordUnstartedRequest() {
+  if (!final_status_ && !method_.is_streaming) {
+    server_.metrics.RecordResponse(method_.operation, StatusCode::kCancelled, 0, {});
+  }
+}
+
+void GrpcCall::Start(const GrpcMetadata& metadata) {
+  commit_token_ = metadata.commit_token;
+  if (Status status = CheckMetadata(metadata); !status.ok()) Fail(std::move(status));
   pipeline_.UpdateBufferedBytes(kCallOverheadBytes);
+}
+
+Status GrpcCall::CheckMetadata(const GrpcMetadata& metadata) {
+  const StatusOr<GrpcMethod> method = FindGrpcMethod(metadata.path);
+  method_ = method.value_or(GrpcMethod());
+  if (const size_t limit = server_.options.limits.max_header_bytes; metadata.byte_count > limit) {
+    return MakeError(StatusCode::kOutOfRange, "the metadata of {} bytes exceeds the limit of {}",
+                     metadata.byte_count, limit);
+  }
+  const StatusOr<Rights> rights = pipeline_.Authenticate(metadata.authorization);
+  if (const Right right = GetRoute(method_.operation).right; right != Right::kNone) {
+    RETURN_IF_ERROR(rights.status());
+    RETURN_IF_ERROR(method.status());
+    RETURN_IF_ERROR(CheckRight(*rights, right));
+  }
+  if (metadata.timeout) {
+    ASSIGN_OR_RETURN(timeout_, ParseGrpcTimeout(*metadata.timeout));
+  }
+  return pipeline_.CheckBufferLimit();
+}
+
+// Requests in the pipeline have the same deadline, and keep their responses.
+void GrpcCall::EndAtDeadline() {
+  const Status error = absl::DeadlineExceededError("the call's grpc-timeout has passed");
+  RecordUnstartedRequest();
+  if (!final_status_ || watched_status_) {
+    final_status_ = error;
+    watched_status_.reset();
+  } else if (GetGrpcStatusCode(*final_status_) == static_cast<int>(StatusCode::kUnavailable)) {
+    final_status_ = absl::DeadlineExceededError(final_status_->message());
+  }
 }
 
 void GrpcCall::Fail(Status error) {
@@ -54,6 +82,7 @@ size_t GrpcCall::Advance(TimePoint now) {
   const bool can_write = output_.empty();
   if (can_write) output_stale_at_ = kDistantFuture;
   for (;;) {
+    if (now >= GetDeadline()) EndAtDeadline();
     if (Status status = ReadMessages(); !status.ok()) Fail(std::move(status));
     if (!can_write || output_.size() >= Session::kWriteBytes) break;
     const PendingRequest* request = pipeline_.GetWritableRequest(now);
@@ -105,6 +134,7 @@ Status GrpcCall::ReadMessages() {
     message.swap(message_);
     PendingRequest& request = pipeline_.AddRequest(method_.operation);
     request.commit_token = commit_token_;
+    request.deadline = GetDeadline();
     if (Status status = StartRequest(message); !status.ok()) request.reply = std::move(status);
     if (!method_.is_streaming) final_status_ = OkStatus();
   }

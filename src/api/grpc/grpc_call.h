@@ -12,13 +12,27 @@
 
 namespace neurocut::api {
 
+// The fields of a call's header that the gateway uses.
+struct GrpcMetadata {
+  std::string path;
+  std::string authorization;
+  std::string commit_token;
+  std::optional<std::string> timeout;
+  bool is_grpc = false;
+  size_t byte_count = 0;  // Of all names and values.
+};
+
 // One thread makes all calls.
 class GrpcCall {
  public:
   // The arguments must outlive the call. Call Start first.
   GrpcCall(ThreadContext& thread, Session& session) : thread_(thread), pipeline_(thread, session) {}
+  ~GrpcCall();
 
-  void Start(std::string_view path, std::string_view authorization, std::string commit_token);
+  void Start(const GrpcMetadata& metadata);
+  TimePoint start_time() const { return start_time_; }
+  // From the grpc-timeout field.
+  std::optional<Duration> timeout() const { return timeout_; }
   // Takes no more input, and ends with `error` after the responses to the earlier messages.
   void Fail(Status error);
 
@@ -39,6 +53,10 @@ class GrpcCall {
   bool HasExpired(TimePoint now);
 
  private:
+  Status CheckMetadata(const GrpcMetadata& metadata);
+  TimePoint GetDeadline() const { return timeout_ ? start_time_ + *timeout_ : kDistantFuture; }
+  void EndAtDeadline();
+  void RecordUnstartedRequest();
   Status ReadMessages();
   Status StartRequest(std::string& message);
   void AppendResponse(const PendingRequest& request, TimePoint now);
@@ -51,6 +69,8 @@ class GrpcCall {
   RequestPipeline pipeline_;
   GrpcMethod method_;
   std::string commit_token_;  // From the call's metadata, or empty.
+  const TimePoint start_time_ = BootClock::now();
+  std::optional<Duration> timeout_;
 
   // The message that is being received, and the bytes after it that wait for the pipeline.
   std::optional<size_t> message_size_;
@@ -66,7 +86,7 @@ class GrpcCall {
   transport::ByteQueue output_;
   TimePoint output_stale_at_ = kDistantFuture;
   TimePoint receive_deadline_ = kDistantFuture;
-  TimePoint written_at_ = BootClock::now();
+  TimePoint written_at_ = start_time_;
 };
 
 }  // namespace neurocut::api

@@ -6,6 +6,8 @@
 #include <array>
 #include <utility>
 
+#include <charconv>
+
 #include "api/grpc/health.pb.h"
 #include "api/grpc/reflection.pb.h"
 #include "api/http/json_text.h"
@@ -157,6 +159,23 @@ StatusOr<GrpcMethod> FindGrpcMethod(std::string_view path) {
   const auto found = std::ranges::find(kMethods, path, &GrpcMethod::path);
   if (found != kMethods.end()) return *found;
   return MakeError(StatusCode::kUnimplemented, "unknown method {}", QuoteExcerpt(path));
+}
+
+StatusOr<Duration> ParseGrpcTimeout(std::string_view text) {
+  constexpr std::string_view kUnitNames = "HMSmun";
+  constexpr std::array<Duration, kUnitNames.size()> kUnits = {1h, 1min, 1s, 1ms, 1us, 1ns};
+  // 99999999H would overflow Duration.
+  constexpr Duration kMaxTimeout = 24h * 365 * 100;
+  const size_t unit_index = text.empty() ? std::string_view::npos : kUnitNames.find(text.back());
+  uint32_t count = 0;
+  if (unit_index != std::string_view::npos) {
+    const auto [end, error] = std::from_chars(&text.front(), &text.back(), count);
+    if (error == std::errc() && end == &text.back()) {
+      return std::min<int64_t>(count, kMaxTimeout / kUnits[unit_index]) * kUnits[unit_index];
+    }
+  }
+  return MakeError(kInvalid, "grpc-timeout must be an integer and one of the units {}, but is {}",
+                   kUnitNames, QuoteExcerpt(text));
 }
 
 StatusOr<runtime::ScoreRequest> ParseGrpcInference(std::string_view message,

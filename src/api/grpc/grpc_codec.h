@@ -23,6 +23,9 @@ struct GrpcMethod {
 // Fails with kUnimplemented.
 StatusOr<GrpcMethod> FindGrpcMethod(std::string_view path);
 
+// Parses the value of the grpc-timeout field. Fails with kInvalidArgument.
+StatusOr<Duration> ParseGrpcTimeout(std::string_view text);
+
 // These accept any bytes, and fail with kInvalidArgument, kOutOfRange or kNotFound.
 StatusOr<runtime::ScoreRequest> ParseGrpcInference(std::string_view message,
                                                    std::string_view model_name,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "api/grpc/grpc_call.h"
+#include "api/grpc/reset_limiter.h"
 
 namespace neurocut::api {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 constexpr uint32_t kMaxConcurrentCalls = 1024;
 constexpr uint32_t kCallWindowBytes = 1 << 20;
 constexpr int32_t kConnectionWindowBytes = 16 << 20;
+// Larger metadata closes the connection, as one field of this size does in nghttp2. It bounds the
+// work for a header that HPACK expands.
+constexpr size_t kMaxDecodedHeaderBytes = 64 << 10;
 constexpr std::string_view kContentType = "application/grpc";
 
 std::string_view ViewText(const uint8_t* data, size_t size) {
@@ -43,6 +47,7 @@ class GrpcSession final : public Session {
   }
 
   size_t HandleInput(std::string_view input) override {
+    reset_limiter_.DetectStall(BootClock::now());
     const auto* bytes = reinterpret_cast<const uint8_t*>(input.begin());
     if (nghttp2_session_mem_recv(http2_.get(), bytes, input.size()) < 0) Close();
     WriteResponses();
@@ -69,6 +74,7 @@ class GrpcSession final : public Session {
   }
 
   bool HasExpired(TimePoint now) override {
+    reset_limiter_.DetectStall(now);
     if (stream_.GetQueuedByteCount() > 0) {
       return now + kExpiryInterval >= output_stale_at_ || now >= written_at_ + limits_.send_timeout;
     }
@@ -92,15 +98,6 @@ class GrpcSession final : public Session {
 
     GrpcCall call;
     bool has_response_header = false;
-  };
-
-  // Of the one request whose header is being received.
-  struct RequestHeader {
-    std::string path;
-    std::string authorization;
-    std::string commit_token;
-    bool is_grpc = false;
-    size_t byte_count = 0;
   };
 
   // Adapts a method to a callback of nghttp2, whose last argument is the session's user data.
@@ -131,6 +128,8 @@ class GrpcSession final : public Session {
         callbacks, Forward<&GrpcSession::HandleStreamClose, int32_t, uint32_t>);
     nghttp2_option_set_no_auto_window_update(options, 1);
     nghttp2_option_set_no_closed_streams(options, 1);
+    // reset_limiter_ replaces this limit, which also counts the resets at deadlines.
+    nghttp2_option_set_stream_reset_rate_limit(options, UINT32_MAX, UINT32_MAX);
     nghttp2_session* session = nullptr;
     NEUROCUT_CHECK(nghttp2_session_server_new2(&session, callbacks, this, options) == 0);
     http2_.reset(session);
@@ -151,12 +150,13 @@ class GrpcSession final : public Session {
   int HandleField(const nghttp2_frame*, const uint8_t* name_data, size_t name_size,
                   const uint8_t* value_data, size_t value_size, uint8_t) {
     header_.byte_count += name_size + value_size;
-    if (header_.byte_count > limits_.max_header_bytes) return NGHTTP2_ERR_CALLBACK_FAILURE;
+    if (header_.byte_count > kMaxDecodedHeaderBytes) return NGHTTP2_ERR_CALLBACK_FAILURE;
     const std::string_view name = ViewText(name_data, name_size);
     const std::string_view value = ViewText(value_data, value_size);
     if (name == ":path") header_.path = value;
     if (name == "authorization") header_.authorization = value;
     if (name == "neurocut-commit") header_.commit_token = value;
+    if (name == "grpc-timeout") header_.timeout = value;
     if (name == "content-type") header_.is_grpc = value.starts_with(kContentType);
     return 0;
   }
@@ -166,10 +166,15 @@ class GrpcSession final : public Session {
     if (frame->hd.type == NGHTTP2_HEADERS && frame->headers.cat == NGHTTP2_HCAT_REQUEST) {
       active_at_ = BootClock::now();
       if (header_.is_grpc) {
-        GrpcCall& call = calls_.try_emplace(id, thread_, *this).first->second.call;
-        call.Start(header_.path, header_.authorization, header_.commit_token);
+        calls_.try_emplace(id, thread_, *this).first->second.call.Start(header_);
       } else {
         ResetStream(id, NGHTTP2_HTTP_1_1_REQUIRED);
+      }
+    }
+    if (frame->hd.type == NGHTTP2_RST_STREAM) {
+      RemoveCall(id);
+      if (!reset_limiter_.AdmitReset(id, BootClock::now())) {
+        SubmitLastGoaway(NGHTTP2_ENHANCE_YOUR_CALM);
       }
     }
     if (GrpcCall* call = FindCall(id); call != nullptr && EndsStream(*frame)) call->EndInput();
@@ -197,8 +202,18 @@ class GrpcSession final : public Session {
   }
 
   int HandleStreamClose(int32_t id, uint32_t) {
-    calls_.erase(id);
+    RemoveCall(id);
     return 0;
+  }
+
+  void RemoveCall(int32_t id) {
+    const GrpcCall* call = FindCall(id);
+    if (call == nullptr) return;
+    if (const std::optional<Duration> timeout = call->timeout();
+        timeout && usage().is_authenticated) {
+      reset_limiter_.RecordCallEnd(id, call->start_time(), *timeout, BootClock::now());
+    }
+    calls_.erase(id);
   }
 
   // RFC 9113, section 6.8: the first GOAWAY admits the calls that are in transit, and the second
@@ -206,11 +221,15 @@ class GrpcSession final : public Session {
   void SubmitGoaway() {
     if (!std::exchange(has_first_goaway_, true)) {
       nghttp2_submit_shutdown_notice(http2_.get());
-    } else if (thread_.server.HasGracePeriodEnded() && !std::exchange(has_last_goaway_, true)) {
-      nghttp2_submit_goaway(http2_.get(), NGHTTP2_FLAG_NONE,
-                            nghttp2_session_get_last_proc_stream_id(http2_.get()), NGHTTP2_NO_ERROR,
-                            nullptr, 0);
+    } else if (thread_.server.HasGracePeriodEnded()) {
+      SubmitLastGoaway(NGHTTP2_NO_ERROR);
     }
+  }
+
+  void SubmitLastGoaway(nghttp2_error_code code) {
+    if (std::exchange(has_last_goaway_, true)) return;
+    nghttp2_submit_goaway(http2_.get(), NGHTTP2_FLAG_NONE,
+                          nghttp2_session_get_last_proc_stream_id(http2_.get()), code, nullptr, 0);
   }
 
   void ResetStream(int32_t id, nghttp2_error_code code) {
@@ -301,7 +320,8 @@ class GrpcSession final : public Session {
   const HttpLimits& limits_;
   transport::Stream& stream_;
   std::map<int32_t, CallEntry> calls_;  // By stream id.
-  RequestHeader header_;
+  GrpcMetadata header_;  // Of the one request whose header is being received.
+  ResetLimiter reset_limiter_{BootClock::now(), kExpiryInterval};
   std::unique_ptr<nghttp2_session, decltype(&nghttp2_session_del)> http2_{nullptr,
                                                                           nghttp2_session_del};
   bool has_first_goaway_ = false;
