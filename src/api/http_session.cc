@@ -310,8 +310,10 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
     }
   } else if (request.operation == Operation::kLive) {
     body = "{\"live\":true}\n";
-  } else if (request.operation == Operation::kReady ||
-             request.operation == Operation::kModelReady) {
+  } else if (request.operation == Operation::kReady) {
+    // The Open Inference Protocol names this member "live". Other servers send "ready".
+    body = "{\"live\":true,\"ready\":true}\n";
+  } else if (request.operation == Operation::kModelReady) {
     AppendRestReadiness(options.model_name, body);
   } else if (request.operation == Operation::kServerMetadata) {
     AppendRestMetadata(DescribeServer(), body);

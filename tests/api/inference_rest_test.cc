@@ -123,5 +123,12 @@ TEST_F(InferenceRestTest, ReadinessIsFalseWhileScoresAreRefused) {
   }
 }
 
+TEST_F(InferenceRestTest, HealthBodiesHaveTheMembersOfTheProtocol) {
+  EXPECT_EQ(Get("/v2/health/live").ParseBody()["live"], true);
+  EXPECT_EQ(Get("/v2/health/ready").ParseBody()["live"], true);
+  EXPECT_EQ(Get("/v2/models/fraud/ready").ParseBody(),
+            nlohmann::json({{"name", "fraud"}, {"ready", true}}));
+}
+
 }  // namespace
 }  // namespace neurocut::api
