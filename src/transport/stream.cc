@@ -112,6 +112,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void Abandon() {
     is_abandoned_ = true;
+    // Without close_notify, the peer reports truncation, which is right only if output is lost.
+    if (tls_ && is_open_ && !is_closed_ && !has_written_close_notify_ &&
+        GetQueuedByteCount() == 0) {
+      tls_->WriteCloseNotify();
+      send(socket_.native_handle(), output_.view().data(), output_.size(),
+           MSG_DONTWAIT | MSG_NOSIGNAL);
+    }
     CloseSocket();
   }
 

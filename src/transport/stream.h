@@ -69,7 +69,8 @@ struct TransmitState {
 // are kHalfClosed, until the first kind answers output with a reset.
 enum class PeerState { kOpen, kHalfClosed, kClosed };
 
-// Destroying a stream closes it at once, discards queued output and calls no handler.
+// Destroying a stream closes it at once, discards queued output and calls no handler. With TLS
+// and no queued output, it sends close_notify first.
 class Stream {
  public:
   // Start resolves `address` off the thread and connects. Failures go to on_close.

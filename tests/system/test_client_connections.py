@@ -6,6 +6,7 @@ import socket
 import ssl
 import subprocess
 import threading
+import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -64,6 +65,23 @@ def test_command_connects_to_a_proxy_that_offers_only_tls_1_2(tmp_path):
             context.wrap_socket(listener.accept()[0], server_side=True) as connection,
         ):
             assert connection.recv(4096).startswith(STATUS_REQUEST)
+
+
+def test_drain_ends_an_idle_tls_connection_with_close_notify(start_cluster):
+    cluster = start_cluster(secure=True, servers=1)
+    gateway = cluster.get_gateway()
+    url = urllib.parse.urlsplit(gateway.url)
+    context = ssl.create_default_context(cafile=gateway.ca_file)
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    with context.wrap_socket(
+        socket.create_connection((url.hostname, url.port), TIMEOUT_SECONDS),
+        server_hostname=url.hostname,
+        suppress_ragged_eofs=False,
+    ) as connection:
+        connection.sendall(b"GET /v2/health/live HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        assert connection.recv(4096).endswith(b'{"live":true}\n')
+        cluster.stop()
+        assert connection.recv(4096) == b""
 
 
 def raise_timeout(*_):
