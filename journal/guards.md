@@ -91,5 +91,12 @@ Parsing a request with one row of 48 fields, best of 12 alternating runs on a bu
 
 The first variant cost models without required fields as much. The chosen check is 1% of the parser's profile. The rest of the difference from the release lies in other functions.
 
+Callgrind found it later, and also why `neurocut score` used more client CPU. Strict categories were the wrong guess: neither profile showed them.
+
+| Instructions | e6a0ecc | Before | After | Cause |
+|---|---|---|---|---|
+| Parsing that request | 23,868 | 24,903 | 24,311 | The check for an unquoted timestamp and the slow path of a category were inlined into the loop over fields. Now they are calls. Of the remainder, 144 are the weight of a common value. |
+| `neurocut score`, for each CSV row of 13 cells | 18,472 | 19,745 | 18,350 | It hashed each row for training (580), and searched every cell for line breaks (850). Now it searches only records that can have one. |
+
 **Training accepts such rows.** The transactions that were scored during an outage get their labels later, when the requirement is back. Refusing them would lose labels that cannot be replaced,
 and stop a feed that cannot skip a batch. They are also the only thing that teaches the model what an absence means. A feed that drops a field by mistake raises the alert `FieldMissing`.

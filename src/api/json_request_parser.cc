@@ -182,16 +182,24 @@ class OnDemandParser final : public JsonRequestParser {
       }
       const model::Field& field = builder_.fields()[field_index];
       position = field_index + 1;
-      const bool is_unquoted_time =
-          field.is_timestamp && !GetToken(member.value()).starts_with('"');
+      if (field.is_timestamp) return ReadTimestamp(field, member.value());
       std::string_view text;
       if (const Status status = ReadScalarText(member.value(), text); !status.ok()) {
-        return AddContext(status, "field " + QuoteExcerpt(field.name));
+        return AddFieldContext(status, field);
       }
-      if (is_unquoted_time) text = model::ExpandJsonTime(text, time_buffer_);
       return builder_.SetField(field, text);
     }));
     return builder_.FinishRow();
+  }
+
+  // Inlined, it would slow ReadTransaction's loop for every field (journal/guards.md).
+  [[gnu::noinline]] Status ReadTimestamp(const model::Field& field, JsonValue value) {
+    const bool is_quoted = GetToken(value).starts_with('"');
+    std::string_view text;
+    if (const Status status = ReadScalarText(value, text); !status.ok()) {
+      return AddFieldContext(status, field);
+    }
+    return builder_.SetField(field, is_quoted ? text : model::ExpandJsonTime(text, time_buffer_));
   }
 
   Status ReadInputs(JsonValue& row) {

@@ -56,6 +56,16 @@ Status RequestBuilder::MakeRepeatedFieldError(const model::Field& field) {
   return MakeError(StatusCode::kInvalidArgument, "field {} is repeated", QuoteExcerpt(field.name));
 }
 
+Status RequestBuilder::SetNoncanonicalField(const model::Field& field, std::string_view text) {
+  RETURN_IF_ERROR(ChargeNormalization(text));
+  const size_t input_count = row_.input_count();
+  if (const Status status = encoder_.AddText(field, text, row_); !status.ok()) {
+    return AddFieldContext(status, field);
+  }
+  present_counts_[field.index] += row_.input_count() > input_count ? 1 : 0;
+  return hashes_field_values_ ? HashText(field, text) : OkStatus();
+}
+
 Status RequestBuilder::SetNumericField(const model::Field& field, std::string_view text) {
   const std::optional<double> value = ParseFiniteNumber(text);
   if (!value) {

@@ -64,11 +64,11 @@ class RequestBuilder {
     }
     if (text.empty()) return OkStatus();
     if (field.is_numeric) return SetNumericField(field, text);
-    if (!model::IsTriviallyCanonical(text)) RETURN_IF_ERROR(ChargeNormalization(text));
-    const size_t input_count = row_.input_count();
-    const Status status = encoder_.AddText(field, text, row_);
-    present_counts_[field.index] += row_.input_count() > input_count ? 1 : 0;
-    if (!status.ok()) return AddFieldContext(status, field);
+    if (field.is_timestamp || !model::IsTriviallyCanonical(text)) {
+      return SetNoncanonicalField(field, text);
+    }
+    RETURN_IF_ERROR(encoder_.AddText(field, text, row_));
+    ++present_counts_[field.index];
     return hashes_field_values_ ? HashText(field, text) : OkStatus();
   }
   Status FinishRow();
@@ -80,6 +80,7 @@ class RequestBuilder {
 
  private:
   static Status MakeRepeatedFieldError(const model::Field& field);
+  Status SetNoncanonicalField(const model::Field& field, std::string_view text);
   Status SetNumericField(const model::Field& field, std::string_view text);
   Status ChargeNormalization(std::string_view text);
   Status HashText(const model::Field& field, std::string_view text);

@@ -162,7 +162,8 @@ class CsvReader final : public TableReader {
       return MakeError(StatusCode::kInvalidArgument, "the row repeats the header");
     }
     columns_.StartRow(record.line_number, row);
-    row.text_hash = HashCells(cells, header_hash_);
+    // Only training, which has labels, uses the hash.
+    if (!columns_.options().label_column.empty()) row.text_hash = HashCells(cells, header_hash_);
     const bool is_terminated = std::string_view("\n\r\"").contains(lines_.last_byte());
     row.may_be_truncated = !is_terminated && parser_.records().empty() && start_.lines.empty() &&
                            (uses_.back().slot != columns_.field_count() ||

@@ -16,8 +16,9 @@ CsvRecordParser::CsvRecordParser(char delimiter) {
 
 bool CsvRecordParser::ParseLine(std::string_view line, uint64_t line_number) {
   line_number_ = line_number;
-  if (record_.line_number == 0) record_.line_number = line_number;
   const size_t ending_offset = line.find_last_not_of('\r') + 1;
+  may_have_line_break_ = record_.line_number != 0 || line.substr(0, ending_offset).contains('\r');
+  if (record_.line_number == 0) record_.line_number = line_number;
   if (!ParseBytes(line.substr(0, ending_offset))) return false;
   // libcsv ends a record at each CR and each LF, but one line ending completes one record.
   const size_t max_record_count = records_.size() + 1;
@@ -38,12 +39,14 @@ void CsvRecordParser::AddCell(void* text, size_t size, void* self) {
 void CsvRecordParser::AddRecord(int terminator, void* self) {
   CsvRecordParser& parser = *static_cast<CsvRecordParser*>(self);
   const size_t cell_count = parser.record_.cells.size();
+  parser.record_.may_have_line_break = parser.may_have_line_break_;
   parser.records_.push_back(std::move(parser.record_));
   parser.record_ = {.line_number = terminator == '\n' ? 0 : parser.line_number_};
   parser.record_.cells.reserve(cell_count);
 }
 
 bool MayBeSeveralRows(const CsvRecord& record, char delimiter, size_t cell_count) {
+  if (!record.may_have_line_break) return false;
   size_t row_count = 0;
   size_t line_cell_count = 0;
   for (const std::string& cell : record.cells) {

@@ -14,6 +14,7 @@ namespace neurocut::tools {
 struct CsvRecord {
   std::vector<std::string> cells;  // None for a blank line.
   uint64_t line_number = 0;        // Of its first line.
+  bool may_have_line_break = true;  // False only if no cell has a CR or an LF.
 };
 
 // Splits lines into records with libcsv. Not thread-safe.
@@ -38,6 +39,7 @@ class CsvRecordParser {
 
   csv_parser parser_{};
   uint64_t line_number_ = 0;
+  bool may_have_line_break_ = false;  // For the records that the current line completes.
   CsvRecord record_;
   std::deque<CsvRecord> records_;
 };
