@@ -86,8 +86,7 @@ void GatewayMetrics::RecordResponse(Operation operation, StatusCode code, size_t
                                     Duration latency) {
   if (code != StatusCode::kOk) {
     state_->responses
-        .Add({{"route", std::string(GetRoute(operation).name)},
-              {"code", GetCodeLabel(code)}})
+        .Add({{"route", std::string(GetRoute(operation).name)}, {"code", GetCodeLabel(code)}})
         .Increment();
     return;
   }

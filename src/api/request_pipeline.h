@@ -27,7 +27,7 @@ struct PendingRequest {
   bool is_query = false;            // Counts toward HttpLimits::max_pipelined_queries.
   bool has_inference_path = false;  // Under /v2, whether or not the path is known.
   TimePoint received_at;
-  TimePoint deadline = kDistantFuture;  // The client's. It can shorten a score's timeout.
+  TimePoint deadline = kDistantFuture;      // The client's. It can shorten a score's timeout.
   std::optional<TimePoint> parse_end_time;  // Set only for a score whose stages are recorded.
   size_t row_count = 0;
   size_t byte_count = 0;

@@ -80,7 +80,7 @@ def test_drain_ends_an_idle_tls_connection_with_close_notify(start_cluster):
     ) as connection:
         connection.sendall(b"GET /v2/health/live HTTP/1.1\r\nHost: localhost\r\n\r\n")
         assert connection.recv(4096).endswith(b'{"live":true}\n')
-        cluster.stop()
+        cluster.signal_node("gateway-0", signal.SIGTERM)
         assert connection.recv(4096) == b""
 
 

@@ -4,9 +4,8 @@
 
 #include <algorithm>
 #include <array>
-#include <utility>
-
 #include <charconv>
+#include <utility>
 
 #include "api/grpc/health.pb.h"
 #include "api/grpc/reflection.pb.h"

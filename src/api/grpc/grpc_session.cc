@@ -320,7 +320,7 @@ class GrpcSession final : public Session {
   const HttpLimits& limits_;
   transport::Stream& stream_;
   std::map<int32_t, CallEntry> calls_;  // By stream id.
-  GrpcMetadata header_;  // Of the one request whose header is being received.
+  GrpcMetadata header_;                 // Of the one request whose header is being received.
   ResetLimiter reset_limiter_{BootClock::now(), kExpiryInterval};
   std::unique_ptr<nghttp2_session, decltype(&nghttp2_session_del)> http2_{nullptr,
                                                                           nghttp2_session_del};

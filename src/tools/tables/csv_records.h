@@ -12,8 +12,8 @@
 namespace neurocut::tools {
 
 struct CsvRecord {
-  std::vector<std::string> cells;  // None for a blank line.
-  uint64_t line_number = 0;        // Of its first line.
+  std::vector<std::string> cells;   // None for a blank line.
+  uint64_t line_number = 0;         // Of its first line.
   bool may_have_line_break = true;  // False only if no cell has a CR or an LF.
 };
 

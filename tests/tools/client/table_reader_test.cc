@@ -42,10 +42,10 @@ class TableReaderTest : public testing::Test {
 };
 
 TEST_F(TableReaderTest, QuotedLinesThatCouldBeRowsNeedADeclaration) {
-  for (const char* content : {"amount|fraud|memo\n1|0|\"Happy\n2|1|rent\n3|0|TV 32\"\n",
-                              "amount,fraud,memo\r\n1,0,\"a\r\n\r\n2,1,b, c\r\n3,0,d\"\r\n",
-                              "amount,memo,fraud\n1,\"a,1\r3,b\",0\n",
-                              "amount,memo,fraud\n1,\"a,1\n3,b\",0\n"}) {
+  for (const char* content :
+       {"amount|fraud|memo\n1|0|\"Happy\n2|1|rent\n3|0|TV 32\"\n",
+        "amount,fraud,memo\r\n1,0,\"a\r\n\r\n2,1,b, c\r\n3,0,d\"\r\n",
+        "amount,memo,fraud\n1,\"a,1\r3,b\",0\n", "amount,memo,fraud\n1,\"a,1\n3,b\",0\n"}) {
     options.has_quoted_line_breaks = false;
     ExpectError(content, "line 2: a quoted cell spans lines that could each be a row");
     options.has_quoted_line_breaks = true;
