@@ -46,9 +46,9 @@ model::LabelRunLimits LabelRunProfile::DeriveLimits() const {
   return limits;
 }
 
-Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun cluster_run,
+Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun preceding_run,
                       const std::vector<bool>& labels, RowDescriber describe_row) {
-  model::LabelRun run = cluster_run;
+  model::LabelRun run = preceding_run;
   for (size_t begin = 0, end = 0; begin < labels.size(); begin = end) {
     while (end < labels.size() && labels[end] == labels[begin]) ++end;
     run.AppendRows(labels[begin], end - begin);

@@ -37,9 +37,9 @@ class LabelRunProfile {
 using RowDescriber = absl::FunctionRef<std::string(size_t index)>;
 
 // Predicts whether a cluster with `limits` would refuse some of the rows with `labels`, if they
-// follow `cluster_run` in this order. If so, it fails with kInvalidArgument, and names the rows and
-// the remedies.
-Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun cluster_run,
+// follow `preceding_run` in this order. If so, it fails with kInvalidArgument, and names the rows
+// and the remedies.
+Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun preceding_run,
                       const std::vector<bool>& labels, RowDescriber describe_row);
 // The same, with the limits and the run that the cluster has now.
 Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,

@@ -25,8 +25,8 @@ model::LabelRunLimits DeriveLimits(const std::vector<bool>& labels) {
 }
 
 Status CheckLabels(const model::LabelRunLimits& limits, const std::vector<bool>& labels,
-                   model::LabelRun cluster_run = {}) {
-  return CheckLabelRuns(limits, cluster_run, labels,
+                   model::LabelRun preceding_run = {}) {
+  return CheckLabelRuns(limits, preceding_run, labels,
                         [](size_t index) { return fmt::format("line {}", index + 1); });
 }
 
