@@ -20,7 +20,7 @@ TimePoint AttemptSupervisor::Advance() {
     return kDistantFuture;
   } else if (now - attempt.progress_time() >= progress_timeout) {
     HandleFailedAttempt({.reason = "no pass or group completed within the timeout"});
-  } else if (!is_replay && !parts_.step.IsLarge() &&
+  } else if (!is_replay && !attempt.plan().batches.empty() && !parts_.step.IsLarge() &&
              now - attempt.start_time() >=
                  attempts.timeout_scale() * parts_.sizer.GetAttemptTimeout()) {
     SplitStep("is too slow");
