@@ -70,6 +70,7 @@ TimePoint StepMode::StartStepIfDue() {
   if (now < start_time) return start_time;
   if (starts_batches) step.TakeBatches(parts_.sizer.GetNextStepSize());
   if (step.empty() && !committer.MayCommit()) return kDistantFuture;
+  is_repeated_step_ = step.start_time() == kDistantPast;
   step.set_start_time(now);
   if (!step.empty()) return AdvanceOpenStep();
   parts_.replicas.AdmitServers();
@@ -101,7 +102,7 @@ TimePoint StepMode::KeepVersionFresh() {
   const TimePoint commit_time = committer.last_commit_time();
   const Duration step_duration = parts_.environment.tuning().steps.target_step_duration;
   const TimePoint due_time =
-      parts_.step.IsLarge() || commit_time > attempt.start_time()
+      parts_.step.IsLarge() || is_repeated_step_ || commit_time > attempt.start_time()
           ? commit_time + step_duration
           : std::max(commit_time + kMaxDivisibleStepGap, attempt.start_time() + step_duration);
   if (parts_.environment.GetTime() < due_time) return due_time;

@@ -48,6 +48,8 @@ class StepMode {
   void CommitStep();
 
   const Parts parts_;
+  // Whether the open step follows a withdrawn one, which has used up part of the commit gap.
+  bool is_repeated_step_ = false;
   // Until then, the prepared attempt waits for a majority to confirm its segments.
   std::optional<TimePoint> confirmation_deadline_;
 };

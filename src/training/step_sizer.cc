@@ -1,6 +1,7 @@
 #include "training/step_sizer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/rows.h"
 
@@ -9,8 +10,10 @@ namespace {
 
 // A step may pass its limit by one batch.
 constexpr uint64_t kMaxSizeLimit = model::kMaxRowsPerStep - model::kMaxRowsPerRequest;
-constexpr uint64_t kRetrySizeDivisor = 8;
-constexpr uint64_t kMaxWaitingStepCount = 4;
+constexpr uint64_t kRestartSizeDivisor = 8;
+// These two are multiples of the target duration.
+constexpr int kCostWindowStepCount = 7;
+constexpr int kAcknowledgementStepCount = 5;
 constexpr Duration kMaxStepInterval = 120ms;
 constexpr Duration kMinStepInterval = 2ms;
 constexpr Duration kIntervalPerServer = 400us;
@@ -20,7 +23,17 @@ constexpr Duration kIntervalPerRow = 30us;
 
 }  // namespace
 
-uint64_t StepSizer::GetMaxWaitingSize() const { return kMaxWaitingStepCount * capacity_; }
+StepSizer::StepSizer(const runtime::Environment& environment)
+    : environment_(environment),
+      costs_(kCostWindowStepCount * environment.tuning().steps.target_step_duration) {}
+
+// The last batch of the backlog waits for the running step, and then for the backlog's steps.
+uint64_t StepSizer::GetMaxWaitingSize() const {
+  const double target_seconds = ToSeconds(environment_.tuning().steps.target_step_duration);
+  const double step_count = kAcknowledgementStepCount * target_seconds /
+                            std::max(target_seconds, ToSeconds(typical_duration_));
+  return capacity_ * std::max(1.0, step_count - 1);
+}
 
 bool StepSizer::IsLargeStep(uint64_t size) const {
   return size >
@@ -39,18 +52,30 @@ Duration StepSizer::GetAttemptTimeout() const {
 
 void StepSizer::ResumeFrom(uint64_t capacity) {
   size_limit_ = capacity_ = std::clamp<uint64_t>(capacity, 1, kMaxSizeLimit);
-  ObserveFailure(capacity_);
+  // This step ends a commit gap that has already lasted for an election.
+  next_size_ = std::max<uint64_t>(1, capacity_ / kRestartSizeDivisor);
 }
 
 void StepSizer::ObserveAttempt(uint64_t size, Duration duration, uint64_t limited_size) {
   const runtime::Tuning& tuning = environment_.tuning();
   NEUROCUT_CHECK(limited_size <= size);
   last_unlimited_size_ = size - limited_size;
-  retry_size_ = 0;
+  next_size_ = 0;
   typical_duration_ += (duration - typical_duration_) / 4;
-  const uint64_t fitting_size = size * ToSeconds(tuning.steps.target_step_duration) /
-                                ToSeconds(std::max<Duration>(duration, 1ms));
-  if (duration > tuning.steps.target_step_duration) {
+  has_failed_ = false;
+  costs_.AddAttempt(size, duration);
+  const std::optional<Duration> fixed_time = costs_.EstimateFixedTime();
+  // Rows get half of the target duration, however long the fixed time is.
+  const Duration target = tuning.steps.target_step_duration;
+  const Duration allowed_duration = std::max(target, fixed_time.value_or(0s) + target / 2);
+  const uint64_t fitting_size =
+      costs_.EstimateFittingSize(allowed_duration, fixed_time.value_or(0s));
+  // Steps of half the size show how much of a long step's time is fixed.
+  if (!fixed_time && duration > target / 2 &&
+      size >= std::max<uint64_t>(size_limit_, tuning.steps.training_pass_size)) {
+    next_size_ = size_limit_ / 2;
+  }
+  if (costs_.ExceedsDuration(allowed_duration)) {
     // A step of less than one pass is mostly fixed cost, which no smaller size removes.
     size_limit_ =
         std::max<uint64_t>(std::min(size_limit_, fitting_size), tuning.steps.training_pass_size);
@@ -63,12 +88,14 @@ void StepSizer::ObserveAttempt(uint64_t size, Duration duration, uint64_t limite
 }
 
 void StepSizer::ObserveFailure(uint64_t size) {
-  retry_size_ = std::max<uint64_t>(1, std::min(size, size_limit_) / kRetrySizeDivisor);
+  if (!std::exchange(has_failed_, true)) return;
+  next_size_ = std::max<uint64_t>(1, std::min(size, size_limit_) / 2);
 }
 
 void StepSizer::ObserveTimeout(uint64_t size) {
-  ObserveFailure(size);
-  size_limit_ = retry_size_;
+  size_limit_ = std::max<uint64_t>(1, std::min(size, size_limit_) / kRestartSizeDivisor);
+  next_size_ = 0;
+  costs_.Clear();
 }
 
 }  // namespace neurocut::training

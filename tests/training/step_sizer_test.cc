@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "model/rows.h"
 #include "tests/simulation/fake_environment.h"
 
@@ -36,20 +37,30 @@ TEST_F(StepSizerTest, StepWithOneMoreBatchStaysWithinTheRowLimitOfTheArithmetic)
   EXPECT_EQ(sizer_.GetNextStepSize() + model::kMaxRowsPerRequest, model::kMaxRowsPerStep);
 }
 
-TEST_F(StepSizerTest, FixedCostShrinksNoStepBelowHalfAPass) {
+TEST_F(StepSizerTest, FixedCostAboveTheTargetLeavesStepsLarge) {
   RunSteps(40, 2 * target_, 1us);
-  EXPECT_EQ(sizer_.GetNextStepSize(), environment_.tuning().steps.training_pass_size);
+  EXPECT_GT(sizer_.GetNextStepSize(), 50'000);
   EXPECT_GT(sizer_.GetAttemptTimeout(), 4 * target_);
 }
 
-TEST_F(StepSizerTest, OneSlowAttemptHardlyLowersTheBacklogLimitAndStepsRecover) {
+TEST_F(StepSizerTest, FixedCostThatLooksLikeRowsShrinksNoStepBelowHalfAPass) {
+  for (int index = 0; index < 40; ++index) sizer_.ObserveAttempt(100, 2 * target_);
+  EXPECT_EQ(sizer_.GetNextStepSize(), environment_.tuning().steps.training_pass_size);
+}
+
+TEST_F(StepSizerTest, LongerStepsShortenTheBacklog) {
+  RunSteps(40, 3 * target_ / 2, 10us);
+  EXPECT_LE(sizer_.GetMaxWaitingSize(), 2 * sizer_.capacity());
+  EXPECT_GE(sizer_.GetMaxWaitingSize(), sizer_.capacity());
+}
+
+TEST_F(StepSizerTest, OneSlowAttemptShrinksNoStep) {
+  RunSteps(1, 20ms, 100us);
   const uint64_t size = sizer_.GetNextStepSize();
   const uint64_t max_waiting_size = sizer_.GetMaxWaitingSize();
   sizer_.ObserveAttempt(200, 1400ms);
-  EXPECT_LT(sizer_.GetNextStepSize(), size);
-  EXPECT_GT(sizer_.GetMaxWaitingSize(), max_waiting_size * 9 / 10);
-  RunSteps(2, 20ms, 0us);
   EXPECT_GE(sizer_.GetNextStepSize(), size);
+  EXPECT_GT(sizer_.GetMaxWaitingSize(), max_waiting_size * 9 / 10);
 }
 
 TEST_F(StepSizerTest, OnlyRowsWithoutAStepLimitLengthenTheInterval) {
@@ -63,11 +74,14 @@ TEST_F(StepSizerTest, OnlyRowsWithoutAStepLimitLengthenTheInterval) {
   EXPECT_EQ(sizer_.GetStepInterval(), min_interval);
 }
 
-TEST_F(StepSizerTest, FailureShrinksOnlyTheNextStep) {
-  RunSteps(10, 30ms, 10us);
+TEST_F(StepSizerTest, OnlyRepeatedFailuresShrinkAStepAndOnlyUntilOneSucceeds) {
+  RunSteps(20, 30ms, 10us);
   const uint64_t size = sizer_.GetNextStepSize();
-  sizer_.ObserveFailure(size);
-  EXPECT_LT(RunSteps(1, 30ms, 10us), target_ / 2);
+  for (const uint64_t divisor : {1, 2, 4}) {
+    sizer_.ObserveFailure(sizer_.GetNextStepSize());
+    EXPECT_EQ(sizer_.GetNextStepSize(), size / divisor);
+  }
+  RunSteps(1, 30ms, 10us);
   EXPECT_EQ(sizer_.GetNextStepSize(), size);
 }
 
@@ -85,6 +99,64 @@ TEST_F(StepSizerTest, NewCoordinatorStartsWithASmallStepAndThenUsesTheKnownCapac
   RunSteps(1, target_ / 2, 0us);
   EXPECT_EQ(sizer_.GetNextStepSize(), 80'000);
 }
+
+// A saturated cluster with random costs. The parameter is the seed.
+class StepSizerPropertyTest : public StepSizerTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  Duration DrawDuration(Duration minimum, Duration maximum) {
+    return minimum +
+           std::chrono::duration_cast<Duration>((maximum - minimum) * random_.DrawFraction());
+  }
+
+  Random random_{GetParam()};
+  const Duration row_cost_ = DrawDuration(2us, 50us);
+};
+
+// Three stalled steps in a row take less than the window of StepCostHistory.
+TEST_P(StepSizerPropertyTest, StallsOfThreeStepsInFourShrinkNoStep) {
+  const Duration fixed_cost = DrawDuration(0s, target_ / 2);
+  RunSteps(40, fixed_cost, row_cost_);
+  const uint64_t size = sizer_.capacity();
+  uint64_t total_size = 0;
+  for (int index = 0; index < 200; ++index) {
+    RunSteps(1, fixed_cost + (index % 4 == 0 ? 0s : DrawDuration(0s, target_ * 3 / 4)), row_cost_);
+    ASSERT_GE(sizer_.capacity(), size * 19 / 20);
+    // Frequent stalls may count as fixed time.
+    ASSERT_LE(fixed_cost + row_cost_ * static_cast<int64_t>(sizer_.capacity()), target_ * 3 / 2);
+    total_size += sizer_.GetNextStepSize();
+  }
+  EXPECT_GT(total_size / 200, size * 9 / 10);  // Some steps measure the fixed time.
+}
+
+TEST_P(StepSizerPropertyTest, RowsKeepAShareOfTheTargetAtAnyFixedCost) {
+  const Duration fixed_cost = DrawDuration(0s, 2 * target_);
+  RunSteps(60, fixed_cost, row_cost_);
+  Duration total_row_time{};
+  for (int index = 0; index < 200; ++index) {
+    const Duration row_time = RunSteps(1, fixed_cost, row_cost_) - fixed_cost;
+    ASSERT_LE(row_time, std::max(target_ - fixed_cost, target_ / 2) * 21 / 20);
+    total_row_time += row_time;
+  }
+  EXPECT_GT(total_row_time / 200, target_ / 3);
+}
+
+TEST_P(StepSizerPropertyTest, CostlierRowsShrinkStepsWithinFiveSeconds) {
+  const Duration fixed_cost = DrawDuration(0s, target_ / 4);
+  RunSteps(40, fixed_cost, row_cost_);
+  const Duration new_row_cost = DrawDuration(row_cost_, 5 * row_cost_ / 2);
+  for (Duration time{}; time < 5s;) time += RunSteps(1, fixed_cost, new_row_cost);
+  for (int index = 0; index < 50; ++index) {
+    ASSERT_LT(RunSteps(1, fixed_cost, new_row_cost), target_ * 5 / 4);
+  }
+}
+
+TEST_P(StepSizerPropertyTest, FixedCostThatTurnsIntoRowCostLeavesNoLongSteps) {
+  RunSteps(40, DrawDuration(target_, 2 * target_), row_cost_);
+  RunSteps(50, 0s, 3 * row_cost_);
+  EXPECT_LT(RunSteps(1, 0s, 3 * row_cost_), target_ * 21 / 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StepSizerPropertyTest, testing::Range<uint64_t>(1, 26));
 
 }  // namespace
 }  // namespace neurocut::training
