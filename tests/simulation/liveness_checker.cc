@@ -27,7 +27,9 @@ LivenessChecker::LivenessChecker(Simulation& simulation, uint32_t min_gateway_co
 
 void LivenessChecker::OnSend(NodeId /*sender*/, std::span<const NodeId> /*receivers*/,
                              const wire::Envelope& message) {
-  is_recovering_ |= message.desired_state().sync().is_restoring();
+  // No server is told to restore if restarted ones have already loaded the checkpoint.
+  is_recovering_ |=
+      message.desired_state().sync().is_restoring() || message.training_request().is_replay();
   if (is_recovering_ && message.prepare().result().version() > replayed_version_) {
     replayed_version_ = message.prepare().result().version();
     is_replaying_ = true;
@@ -54,9 +56,14 @@ void LivenessChecker::SendProbe() {
     simulation_.cluster.CallGateway(
         topology.GetGateway(index),
         [probe, index, request, &simulation = simulation_](runtime::GatewayService& gateway) {
-          gateway.Score(request, [probe, index](const StatusOr<runtime::ScoreReply>& reply) {
-            probe->is_served[index] = reply.ok() || absl::IsOutOfRange(reply.status());
-          });
+          gateway.Score(
+              request, [probe, index, &simulation](const StatusOr<runtime::ScoreReply>& reply) {
+                if (!reply.ok()) {
+                  simulation.scheduler.Trace("probe: gateway-{} refused a score: {}", index,
+                                             GetMessage(reply.status()));
+                }
+                probe->is_served[index] = reply.ok() || absl::IsOutOfRange(reply.status());
+              });
           gateway.GetStatus(
               [probe, index, &simulation](const StatusOr<runtime::StatusReply>& reply) {
                 const NodeId node = simulation.cluster.topology().GetGateway(index);
@@ -81,6 +88,9 @@ void LivenessChecker::SendBatch(Simulation& simulation, const std::shared_ptr<Pr
   const auto handle_reply = [=, &simulation, floor = simulation.history.seen_version()](
                                 const StatusOr<runtime::TrainReply>& reply) {
     simulation.history.CheckTrainReply(batch, floor, reply);
+    simulation.scheduler.Trace("probe: gateway-{} answered the batch of {:.1f} s: {}",
+                               gateway_index, ToSeconds(probe->time.time_since_epoch()),
+                               reply.status().ToString());
     if (simulation.scheduler.now() > probe->time + kBatchTimeout) return;
     const bool is_paused = reply.status().code() == kTrainingPaused;
     probe->is_trained[gateway_index] = reply.ok() || absl::IsOutOfRange(reply.status()) ||
@@ -118,6 +128,8 @@ Duration LivenessChecker::CheckService(std::vector<bool> Probe::* results, Durat
       continue;
     const auto served_count = std::ranges::count((*probe).*results, true);
     if (served_count >= min_gateway_count_) continue;
+    simulation_.scheduler.Trace("probe: only {} gateways {} at {:.1f} s", served_count, verb,
+                                ToSeconds(probe->time.time_since_epoch()));
     const TimePoint fault_time =
         *std::prev(std::ranges::upper_bound(fault_times_, probe->time + timeout));
     Duration replay_duration{};
@@ -137,7 +149,6 @@ Duration LivenessChecker::CheckService(std::vector<bool> Probe::* results, Durat
         "and recoveries took {:.1f} s",
         served_count, verb, ToSeconds(probe->time.time_since_epoch()), min_gateway_count_,
         ToSeconds(fault_time.time_since_epoch()), ToSeconds(recovery_duration));
-    if (outage >= kMaxOutage) break;
   }
   return max_outage;
 }

@@ -9,6 +9,7 @@ namespace neurocut::simulation {
 namespace {
 
 constexpr Duration kFaultDuration = 60s;
+constexpr Duration kMaxStatusDelay = 1s;
 constexpr std::array kCutKinds = {CutKind::kDelay, CutKind::kDrop, CutKind::kReset};
 
 // Finds the servers that have the newest checkpoint of their own partition. A replay needs one.
@@ -18,9 +19,13 @@ class CheckpointObserver final : public Observer {
       : topology_(cluster.topology()), state_(cluster.decision().record().checkpoint().state()) {}
 
   const runtime::ServerSet& servers() const { return servers_; }
+  bool HasEveryStatus() const {
+    return reporting_servers_.ListServers().size() == topology_.server_count();
+  }
 
   void OnSend(NodeId sender, std::span<const NodeId> /*receivers*/,
               const wire::Envelope& message) override {
+    if (message.has_server_status()) reporting_servers_.Insert(sender);
     const auto is_newest = [&](const wire::HeldCheckpoint& checkpoint) {
       return PartitionId(checkpoint.partition()) == topology_.GetPartition(sender) &&
              checkpoint.state().version() >= state_.version();
@@ -35,6 +40,7 @@ class CheckpointObserver final : public Observer {
   const runtime::Topology& topology_;
   const wire::StateId state_;
   runtime::ServerSet servers_;
+  runtime::ServerSet reporting_servers_;
 };
 
 class PartialFaults {
@@ -171,6 +177,8 @@ Duration ExpectServiceUnderPartialFaults(Simulation& simulation) {
   simulation.cluster.AddObserver(checkpoints);
   simulation.scheduler.RunFor(2 *
                               runtime::Tuning().GetStatusInterval(simulation.cluster.topology()));
+  // A stall of a noisy host can outlast those intervals.
+  simulation.scheduler.RunUntil([&] { return checkpoints.HasEveryStatus(); }, kMaxStatusDelay);
   simulation.cluster.RemoveObserver(checkpoints);
   simulation.scheduler.Trace("phase: partial faults");
   return PartialFaults(simulation, checkpoints.servers()).RunAndCheck();
