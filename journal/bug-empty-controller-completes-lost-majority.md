@@ -26,7 +26,17 @@ have the same evidence as in the earlier bug, where the majority was right. So n
 - **Stale reports.** "Most other nodes" counted every report since the controller's start, also of nodes that had been down for long. It now counts only nodes that are reporting.
 - **Rejected on paper.** Asking only if the log reaches the acceptance's first version: a lost history can be shorter than that.
 - **Cost.** A second restore from before an acceptance needs the option too, although its log may be a mere prefix.
-- **Limit.** An acceptance with a lower epoch than the log's own is taken for its ancestor, because records carry only the latest id.
+
+## An acceptance with a lower epoch
+
+A cluster accepted two losses. Then an older backup was restored and accepted, at the epoch of the first, and trained. When the controllers' original directories
+were renamed back, they took the present acceptance for an ancestor of theirs. The gateways switched to the old id and served, without the acknowledged batches and without a stop.
+
+- **Fix.** An acceptance lists the ids that it replaces: its ancestors, and every other one that a node had reported. A server or gateway with an unlisted id stops the cluster, as one with a higher epoch does.
+- **Rejected on paper.** Epochs from the wall clock would order acceptances only while clocks are right. One number, the highest reported epoch, misses this very case, in which the foreign epoch equals an ancestor's.
+- **Tests.** `test_controllers_of_a_history_with_more_acceptances_do_not_replace_the_present_one` and `GivesUpOnlyTheAcceptancesThatTheOwnOneReplaces`.
+- **Cost.** 18 bytes in each record for each earlier acceptance. A node that has a given-up acceptance, and was down during the next one, stops the cluster when it returns.
+  An acceptance of an earlier release lists nothing, and still replaces every lower epoch.
 
 ## One controller's stop
 

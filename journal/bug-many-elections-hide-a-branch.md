@@ -25,6 +25,8 @@ The evidence equals that of a case without a fork, and a stop would let any old 
 - Only a server's newest record counts. Checking its checkpoints too was rejected on paper: every server that holds a manual snapshot would be refused 10,000 elections later.
 - A gateway compares 16 epochs, which suffices only if a controller has checked its record first. Two paths replaced that record unchecked: a commit notice, and the reply of a
   controller whose table was still catching up. Both now wait.
-- Two heads of `69dee94`, which has no lineages, still count as one history unless the logs overlap. Refusing them would refuse its upgrade.
+- A head of `69dee94`, which has no lineages, counted as the same history even at a version at which the own log already had one. That proves a fork, and now stops the cluster.
+- **Open.** Two heads of `69dee94` still count as one history unless the logs overlap (`KnownIssueForkedHeadsWithoutLineagesCountAsOneHistory`). The records that would link them were trimmed,
+  and that release stored nothing else about its ancestors. Rejected on paper: a controller that has only lagged sends the same head, so a refusal would need an operator after an ordinary outage.
 
 A lost history that is 16 elections ahead can also [seed etcd](bug-remedy-leaves-incomparable-register.md), and leave no controller that can compare it.

@@ -20,5 +20,23 @@ A false stop is an outage, so each choice was checked against ordinary faults. O
 
 Under load, 67 random operational faults then needed no operator and broke no promise. They included old and empty disks on every controller in turn, followed by a power failure.
 
-**Not detected.** A snapshot of the block device or file system keeps birth times. So does an original that was renamed aside while the cluster ran on a confirmed copy.
-A restore in place passes if the backup is less than 10 s older than the end of the same processes. The commit token covers all three.
+## Cases that the first fix missed
+
+| Case | Result | Now |
+|---|---|---|
+| A backup of a running cluster, a stop within 10 s, and a restore in place | It started, without an acknowledged batch. | A controller also writes the file when it stops. That alone failed the test, because `down` kills the nodes, so its supervisor writes it too. |
+| The same with a kill or a power failure in place of the stop | The files equal those of a kill at the time of the backup. Only their change times differ, as after `chown -R`. | A limit of the fault model |
+| No birth times, as on ext4 with 128-byte inodes | A restored copy started. | The inode's generation number decides. It is stored on the disk, and changes when an inode is reused. Without either, the limit applies. |
+| An original that returns after its confirmed copy has run, or an overlay whose upper layer is discarded | No byte and no attribute of it has changed. | The limit |
+| A backup of `e6a0ecc` or earlier | It equals a directory that was moved before its first upgrade. | The limit |
+
+Rejected on paper: a write for each commit would add a file creation and two fsyncs to every step. An inotify watch that rewrites the file whenever
+a backup reads it would miss backups from snapshots, and make `rsync` report vanished files. A birth time later than the modification time
+would mark some copies of `e6a0ecc`, but not those of plain `cp`, and would stop the upgrade of every cluster that was ever moved.
+
+**The periodic write stalled commits.** It shared the queue of the log's appends, and controllers that start together write together. With 3 s injected into that
+file's fsync alone, the slowest batch in 14 s took 3.04 s. Later writes now use the compute queue, for which no step waits: 0.42 s, on a busy machine. The first one stays ahead of
+the appends, so that no commit is acknowledged while a stopped cluster's backup still passes.
+
+tmpfs and overlays have birth times. Kills, `chown -R` and a remount caused no stop there, and both kinds of restore were refused. Five controllers started with 1 or 2 copies,
+also beside an empty disk. They stopped with 3, 4 or 5 copies, and with 2 copies beside 2 empty disks and one original.

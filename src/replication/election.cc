@@ -267,8 +267,9 @@ void Election::WriteWithoutClaim(const wire::Record* record, Epoch epoch) {
   operation_->is_claim = false;
 }
 
-void Election::RequestLossAcceptance(const wire::AcceptedLoss& last_loss, Epoch used_epoch) {
-  acceptance_request_ = {Epoch(last_loss.epoch()), used_epoch};
+void Election::RequestLossAcceptance(const wire::AcceptedLoss& last_loss, Epoch used_epoch,
+                                     wire::AcceptedLoss next_loss) {
+  acceptance_request_ = {Epoch(last_loss.epoch()), used_epoch, std::move(next_loss)};
 }
 
 bool Election::AcceptLossIfRequested(const wire::Record* record) {
@@ -278,6 +279,7 @@ bool Election::AcceptLossIfRequested(const wire::Record* record) {
   if (!acceptance_request_) return false;
   const Epoch used_epoch = std::max(locator_.epoch(), acceptance_request_->used_epoch);
   const wire::AcceptedLoss present_loss = accepted_loss_;
+  accepted_loss_ = acceptance_request_->next_loss;
   accepted_loss_.set_epoch((used_epoch.value() / kEpochsPerLoss + 1) * kEpochsPerLoss);
   accepted_loss_.set_cluster_id(fmt::format("{:016x}", environment_.DrawRandomBits()));
   accepted_loss_.set_first_version(record == nullptr ? 0 : record->version() + 1);

@@ -49,8 +49,9 @@ class Election {
 
   // Gives up the commits that the register lacks, unless it has another accepted loss than
   // `last_loss` by then, or else those of incomparable_decision(). The lost commits may have used
-  // the epochs up to `used_epoch`.
-  void RequestLossAcceptance(const wire::AcceptedLoss& last_loss, Epoch used_epoch);
+  // the epochs up to `used_epoch`. `next_loss` lists the acceptances that the new one replaces.
+  void RequestLossAcceptance(const wire::AcceptedLoss& last_loss, Epoch used_epoch,
+                             wire::AcceptedLoss next_loss);
 
   // A server or a gateway knows `epoch`, and ignores the coordinators of lower ones.
   void ObserveNodeEpoch(Epoch epoch) { node_epoch_ = std::max(node_epoch_, epoch); }
@@ -81,6 +82,7 @@ class Election {
   struct AcceptanceRequest {
     Epoch last_loss_epoch;
     Epoch used_epoch;
+    wire::AcceptedLoss next_loss;
   };
 
   void Write(const wire::Record* record, Epoch epoch);

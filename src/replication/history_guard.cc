@@ -247,9 +247,8 @@ HistoryGuard::Claim HistoryGuard::GetClaim(const wire::LostCommit& lost_commit) 
 
 bool HistoryGuard::PrecedesAcceptedLoss(const Claim& claim) const {
   const auto* id = std::get_if<wire::RecordId>(&claim);
-  return (id != nullptr
-              ? id->accepted_loss().epoch()
-              : std::get<wire::StateId>(claim).attempt().epoch()) < accepted_loss_.epoch();
+  return id != nullptr ? ReplacesAcceptance(accepted_loss_, id->accepted_loss())
+                       : std::get<wire::StateId>(claim).attempt().epoch() < accepted_loss_.epoch();
 }
 
 bool HistoryGuard::IsAheadOfLog(const Claim& claim) const {

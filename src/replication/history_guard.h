@@ -60,6 +60,8 @@ class HistoryGuard {
   bool is_acceptance_requested() const { return replaced_loss_epoch_.has_value(); }
   // The latest that this controller knows. Its epoch is 0 if there is none.
   const wire::AcceptedLoss& accepted_loss() const { return accepted_loss_; }
+  // See ReportedAcceptances::MakeSuccessor.
+  wire::AcceptedLoss MakeNextLoss() const { return acceptances_.MakeSuccessor(accepted_loss_); }
   // The highest epoch in any node's report. Lost commits may have used it.
   Epoch reported_epoch() const { return reported_epoch_; }
   // Whether this controller may answer version reads and count towards a majority: no commit is

@@ -10,6 +10,14 @@ namespace {
 constexpr uint64_t kMaxAttemptCount = uint64_t{1}
                                       << 40;  // Of one epoch: 34 years at 1,000 a second.
 
+uint64_t GetMinListedEpoch(const wire::AcceptedLoss& loss) {
+  return loss.has_min_listed_epoch() ? loss.min_listed_epoch() : loss.epoch();
+}
+
+bool ListsClusterId(const wire::AcceptedLoss& loss, const std::string& cluster_id) {
+  return std::ranges::count(loss.replaced_cluster_ids(), cluster_id) > 0;
+}
+
 }  // namespace
 
 uint64_t HashRecord(const wire::Record& record) { return HashBytes(record.SerializeAsString()); }
@@ -90,6 +98,21 @@ bool IsOfAnotherEpoch(const wire::Record& record, const wire::RecordId& id) {
 
 bool IsAcceptedAsLost(const wire::AcceptedLoss& loss, uint64_t epoch, uint64_t version) {
   return epoch < loss.epoch() && version >= loss.first_version();
+}
+
+bool ReplacesAcceptance(const wire::AcceptedLoss& loss, const wire::AcceptedLoss& other) {
+  return other.epoch() < loss.epoch() &&
+         (other.epoch() == 0 || other.epoch() < GetMinListedEpoch(loss) ||
+          ListsClusterId(loss, other.cluster_id()));
+}
+
+void AddReplacedAcceptance(const wire::AcceptedLoss& other, wire::AcceptedLoss& loss) {
+  loss.set_min_listed_epoch(std::max(loss.min_listed_epoch(), GetMinListedEpoch(other)));
+  const auto add_id = [&loss](const std::string& cluster_id) {
+    if (!ListsClusterId(loss, cluster_id)) loss.add_replaced_cluster_ids(cluster_id);
+  };
+  std::ranges::for_each(other.replaced_cluster_ids(), add_id);
+  if (other.epoch() != 0) add_id(other.cluster_id());
 }
 
 bool IsExcludedByLoss(const wire::Record& record, const wire::AcceptedLoss& loss) {

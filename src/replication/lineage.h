@@ -59,6 +59,13 @@ bool IsOfAnotherEpoch(const wire::Record& record, const wire::RecordId& id);
 // Whether what `epoch` committed at `version` came after the history that `loss` has kept.
 bool IsAcceptedAsLost(const wire::AcceptedLoss& loss, uint64_t epoch, uint64_t version);
 
+// Whether `loss` follows `other`, or has given up its history. A lower epoch alone does not show
+// that: `other` may have been accepted later, on a backup from before `loss`.
+bool ReplacesAcceptance(const wire::AcceptedLoss& loss, const wire::AcceptedLoss& other);
+
+// Records in `loss` that it replaces `other`, and every acceptance that `other` replaces.
+void AddReplacedAcceptance(const wire::AcceptedLoss& other, wire::AcceptedLoss& loss);
+
 // Whether `record` has a version that `loss` gave up, but has copied neither it nor a later loss.
 // The record's own epoch proves nothing, because a restored register continues above that of
 // `loss`.

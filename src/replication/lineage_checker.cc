@@ -63,7 +63,11 @@ HistoryRelation LineageChecker::CompareRecords(const wire::Record& own_record,
                : HistoryRelation::kUnknown;
   }
   if (!HasDroppedEpochOf(own_record, version)) {
-    return HaveDiverged(own_record, record) ? HistoryRelation::kDiverged : HistoryRelation::kSame;
+    // The records of one history have a lineage from the same version on: that of its upgrade.
+    const bool has_one_upgraded = (FindEpochStart(own_record, version) == nullptr) !=
+                                  (FindEpochStart(record, version) == nullptr);
+    return has_one_upgraded || HaveDiverged(own_record, record) ? HistoryRelation::kDiverged
+                                                                : HistoryRelation::kSame;
   }
   const wire::EpochStart* start = FindEpochStart(record, version);
   const std::optional<uint64_t> own_id = FindEpochId(version);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replication/lineage.h"
+
 namespace neurocut::replication {
 
 void ReportedAcceptances::ObserveReport(std::optional<NodeId> node, const wire::AcceptedLoss& loss,
@@ -30,6 +32,13 @@ bool ReportedAcceptances::IsLatest(const std::string& cluster_id,
   return found != histories_.end() && found->second.loss.epoch() == GetLatest(own_loss).epoch();
 }
 
+wire::AcceptedLoss ReportedAcceptances::MakeSuccessor(const wire::AcceptedLoss& own_loss) const {
+  wire::AcceptedLoss loss;
+  AddReplacedAcceptance(own_loss, loss);
+  for (const auto& [cluster_id, history] : histories_) AddReplacedAcceptance(history.loss, loss);
+  return loss;
+}
+
 bool ReportedAcceptances::HasConflict(const wire::AcceptedLoss& own_loss) const {
   return std::ranges::any_of(
       histories_, [&](const auto& entry) { return IsConflicting(entry.first, own_loss); });
@@ -39,7 +48,7 @@ bool ReportedAcceptances::IsConflicting(const std::string& cluster_id,
                                         const wire::AcceptedLoss& own_loss) const {
   const auto found = histories_.find(cluster_id);
   return found != histories_.end() && cluster_id != own_loss.cluster_id() &&
-         found->second.loss.epoch() >= own_loss.epoch();
+         !ReplacesAcceptance(own_loss, found->second.loss);
 }
 
 std::string ReportedAcceptances::DescribeConflicts(const wire::AcceptedLoss& own_loss) const {

@@ -29,7 +29,12 @@ class ReportedAcceptances {
   // Whether a reported acceptance has `cluster_id`, and none has a higher epoch.
   bool IsLatest(const std::string& cluster_id, const wire::AcceptedLoss& own_loss) const;
 
-  // An acceptance conflicts with `own_loss` if it is another one, and cannot precede it.
+  // The next acceptance, which replaces `own_loss` and every reported one. Its epoch, id and first
+  // version are not set.
+  wire::AcceptedLoss MakeSuccessor(const wire::AcceptedLoss& own_loss) const;
+
+  // An acceptance conflicts with `own_loss` if it is another one, which `own_loss` does not
+  // replace.
   bool HasConflict(const wire::AcceptedLoss& own_loss) const;
   bool IsConflicting(const std::string& cluster_id, const wire::AcceptedLoss& own_loss) const;
   // One sentence for each conflicting history, each with a leading space.

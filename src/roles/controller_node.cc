@@ -119,7 +119,8 @@ void ControllerNode::ObserveAcceptedLoss() {
 
 void ControllerNode::AcceptLossIfRequested() {
   if (!history_.is_acceptance_requested() || std::exchange(has_requested_acceptance_, true)) return;
-  election_.RequestLossAcceptance(history_.accepted_loss(), history_.reported_epoch());
+  election_.RequestLossAcceptance(history_.accepted_loss(), history_.reported_epoch(),
+                                  history_.MakeNextLoss());
 }
 
 // The process keeps running, so that clients and operators get the error instead of a timeout.

@@ -1,6 +1,8 @@
 #include "roles/origin_file.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -22,7 +24,17 @@ constexpr Duration kWriteInterval = 10s;
 struct FileIdentity {
   uint64_t birth_time_ns = 0;  // 0 if the file system or the kernel reports none.
   uint64_t inode = 0;
+  uint64_t generation = 0;  // Of the inode. 0 if the file system reports none.
 };
+
+uint64_t ReadGeneration(const fs::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return 0;
+  uint64_t generation = 0;
+  if (ioctl(descriptor, FS_IOC_GETVERSION, &generation) != 0) generation = 0;
+  close(descriptor);
+  return generation;
+}
 
 fs::path GetOriginPath(const fs::path& data_directory) {
   return data_directory / kLogDirectoryName / "origin";
@@ -33,7 +45,7 @@ StatusOr<FileIdentity> GetFileIdentity(const fs::path& path) {
   if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_INO, &attributes) != 0) {
     return MakeSystemError("examine", path);
   }
-  FileIdentity identity{.inode = attributes.stx_ino};
+  FileIdentity identity{.inode = attributes.stx_ino, .generation = ReadGeneration(path)};
   if ((attributes.stx_mask & STATX_BTIME) != 0) {
     identity.birth_time_ns =
         attributes.stx_btime.tv_sec * uint64_t{1'000'000'000} + attributes.stx_btime.tv_nsec;
@@ -50,6 +62,10 @@ StatusOr<wire::DirectoryOrigin> CompareIdentities(const fs::path& path) {
   if (stored.birth_time_ns != 0 && present.birth_time_ns != 0) {
     return stored.birth_time_ns == present.birth_time_ns ? wire::ORIGINAL_DIRECTORY
                                                          : wire::COPIED_DIRECTORY;
+  }
+  if (stored.generation != 0 && present.generation != 0) {
+    return stored.generation == present.generation ? wire::ORIGINAL_DIRECTORY
+                                                   : wire::COPIED_DIRECTORY;
   }
   // Birth times appear or vanish with another file system, but also with another kernel or seccomp
   // profile. Some file systems without them renumber their inodes at every mount.
@@ -82,11 +98,17 @@ Status OriginFile::WriteOrigin(const fs::path& data_directory) {
   return SyncPath(path.parent_path());
 }
 
+Status OriginFile::RenewOrigin(const fs::path& data_directory) {
+  return ReadOrigin(data_directory) == wire::ORIGINAL_DIRECTORY ? WriteOrigin(data_directory)
+                                                                : OkStatus();
+}
+
 void OriginFile::WriteIfDue(runtime::Environment& environment) {
   if (environment.GetTime() < next_write_time_) return;
   next_write_time_ = kDistantFuture;
+  // The first write precedes the log's next append. Steps do not wait for the compute queue.
   runtime::RunJobWithResult(
-      environment, runtime::JobQueue::kDiskWrite,
+      environment, has_written_ ? runtime::JobQueue::kCompute : runtime::JobQueue::kDiskWrite,
       [data_directory = data_directory_] { return WriteOrigin(data_directory); },
       [this, &environment](const Status& status) {
         has_written_ = true;

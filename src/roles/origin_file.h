@@ -10,17 +10,21 @@ namespace neurocut::roles {
 
 // The file `log/origin` in a controller's data directory, which holds its own birth time. No copy
 // tool can preserve that time, so a mismatch shows that the directory was moved to another file
-// system or restored from a backup. A rename within a file system keeps it.
+// system or restored from a backup. A rename within a file system keeps it. Without birth times,
+// the inode's generation number has that role.
 //
-// The file is created again at intervals. Otherwise a restore in place, which skips unchanged files
-// or overwrites them with the same content, would keep it valid.
+// The file is created again at intervals, and when the controller stops. Otherwise a restore in
+// place, which skips unchanged files or overwrites them with the same content, would keep it valid.
 class OriginFile {
  public:
   // Blocks. The origin is unknown if the file is missing, damaged or unreadable, or if the file
-  // system has no birth times.
+  // system has neither birth times nor generation numbers.
   static wire::DirectoryOrigin ReadOrigin(const std::filesystem::path& data_directory);
   // Blocks. Declares that `data_directory` is the original. A failure keeps the old file.
   static Status WriteOrigin(const std::filesystem::path& data_directory);
+  // Blocks. Writes the file again if `data_directory` is an original. Call it after the
+  // controller's last commit, so that no backup of the running controller has a valid file.
+  static Status RenewOrigin(const std::filesystem::path& data_directory);
 
   // Blocks.
   explicit OriginFile(std::filesystem::path data_directory)

@@ -187,6 +187,22 @@ StatusOr<replication::AppliedBatchTable> LoadInitialAppliedBatchTable(const Node
   return replication::AppliedBatchTable::FromSnapshot(snapshot);
 }
 
+// The node's files tolerate SIGKILL at any moment, and so this exit too.
+void ExitWithRunningJob(const Status& result) {
+  PrintNote(
+      fmt::format("neurocut node: exiting although a disk or compute job is still running{}{}",
+                  result.ok() ? "" : ", after this error: ", GetMessage(result)));
+  std::_Exit(GetExitStatus(result));
+}
+
+// Exits with `result` if the write hangs.
+void RenewOriginBeforeExit(const fs::path& data_directory, const Status& result) {
+  std::future<Status> written =
+      std::async(std::launch::async, OriginFile::RenewOrigin, data_directory);
+  if (written.wait_for(2s) != std::future_status::ready) ExitWithRunningJob(result);
+  if (const Status status = written.get(); !status.ok()) PrintNote(GetMessage(status));
+}
+
 Status RunController(const NodeContext& context) {
   ASSIGN_OR_RETURN(replication::AppliedBatchTable initial_applied_batch_table,
                    LoadInitialAppliedBatchTable(context));
@@ -220,7 +236,9 @@ Status RunController(const NodeContext& context) {
        .origin_file = &origin_file},
       std::move(initial_applied_batch_table));
   ControllerProcess process(controller, *consensus);
-  return RunLoop(context, process, consensus.get());
+  const Status result = RunLoop(context, process, consensus.get());
+  RenewOriginBeforeExit(data_directory, result);
+  return result;
 }
 
 std::vector<api::MetricSample> CollectTransportMetrics(const transport::EventLoop& loop) {
@@ -302,14 +320,6 @@ Status RunRole(const NodeContext& context, std::optional<wire::AcceptedLoss>& re
   if (context.node.role == runtime::Role::kServer) return RunServer(context);
   return context.node.role == runtime::Role::kController ? RunController(context)
                                                          : RunGateway(context, restart_loss);
-}
-
-// The node's files tolerate SIGKILL at any moment, and so this exit too.
-void ExitWithRunningJob(const Status& result) {
-  PrintNote(
-      fmt::format("neurocut node: exiting although a disk or compute job is still running{}{}",
-                  result.ok() ? "" : ", after this error: ", GetMessage(result)));
-  std::_Exit(GetExitStatus(result));
 }
 
 // The stopped loop handles no signals, so they get their default action until it has restarted.

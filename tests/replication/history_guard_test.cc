@@ -251,6 +251,58 @@ TEST_F(HistoryGuardTest, AcceptanceNeedsTheHistoryToKeepInAnyOrderOfReports) {
   }
 }
 
+TEST_F(HistoryGuardTest, GivesUpOnlyTheAcceptancesThatTheOwnOneReplaces) {
+  const auto make_loss = [&](wire::AcceptedLoss loss, uint64_t epoch, const std::string& id) {
+    loss.set_epoch(epoch);
+    loss.set_cluster_id(id);
+    loss.set_first_version(head_.version() + 1);
+    return loss;
+  };
+  const auto report_loss = [&](const wire::AcceptedLoss& loss) {
+    wire::RecordId id;
+    *id.mutable_accepted_loss() = loss;
+    guard_.CheckGateway(gateway_, id);
+  };
+  // An earlier release wrote the first two, which list nothing.
+  std::vector losses = {make_loss({}, 10, "first"), make_loss({}, 20, "second")};
+  guard_.ObserveAcceptedLoss(losses.back());
+  for (const uint64_t epoch : {30, 40, 60}) {
+    losses.push_back(make_loss(guard_.MakeNextLoss(), epoch, std::to_string(epoch)));
+    guard_.ObserveAcceptedLoss(losses.back());
+  }
+  std::ranges::for_each(losses, report_loss);
+  EXPECT_FALSE(guard_.is_stopped());
+
+  const wire::AcceptedLoss foreign_loss = make_loss({}, 50, "foreign");
+  report_loss(foreign_loss);
+  ASSERT_TRUE(guard_.is_stopped());
+  EXPECT_THAT(guard_.DescribeStop(), HasSubstr("History foreign"));
+  guard_.ObserveAcceptedLoss(make_loss(guard_.MakeNextLoss(), 70, "last"));
+  AdvanceGuard(0s);
+  report_loss(foreign_loss);
+  EXPECT_FALSE(guard_.is_stopped());
+}
+
+TEST_F(HistoryGuardTest, FailsOnAHeadWithoutALineageFromAfterTheUpgrade) {
+  wire::Heartbeat heartbeat;
+  heartbeat.mutable_head()->set_version(head_.version() + 1000);
+  EXPECT_FALSE(guard_.CheckController(topology_.GetController(1), heartbeat));
+  EXPECT_TRUE(guard_.is_stopped());
+}
+
+TEST_F(HistoryGuardTest, KnownIssueForkedHeadsWithoutLineagesCountAsOneHistory) {
+  const auto make_branch = [&](uint64_t epoch, int record_count) {
+    wire::Record record = head_;
+    record.set_epoch(epoch);
+    for (int index = 0; index < record_count; ++index) record = MakeSuccessor(record, 0);
+    record.clear_lineage();
+    return record;
+  };
+  // The later head should not enter the log.
+  EXPECT_EQ(lineage_.CompareRecords(make_branch(10, 2), make_branch(20, 1000)),
+            HistoryRelation::kSame);
+}
+
 TEST_F(HistoryGuardTest, CopiedDirectoryNeedsAnOriginalOrAConfirmedPeer) {
   for (const auto& [origin, is_peer_confirmed, expected] :
        {std::tuple(wire::COPIED_DIRECTORY, false, false),

@@ -13,6 +13,7 @@
 
 #include "base/log_rotation.h"
 #include "base/thread_pool.h"
+#include "roles/origin_file.h"
 #include "roles/wait_until.h"
 #include "tools/launcher/log_files.h"
 
@@ -72,6 +73,10 @@ Supervisor::~Supervisor() {
     }
     return pid < 0;
   });
+  for (const auto& directory : cluster_.paths.ListControllerDirectories(cluster_.config)) {
+    const Status status = roles::OriginFile::RenewOrigin(directory);
+    if (!status.ok()) spdlog::warn("{}", GetMessage(status));
+  }
   unlink(cluster_.paths.GetNodeList().c_str());
 }
 

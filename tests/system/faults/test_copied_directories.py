@@ -3,13 +3,15 @@
 import contextlib
 import http.client
 import itertools
+import os
 import re
 import shutil
+import signal
 import subprocess
 
 import pytest
 from harness.cluster import Cluster
-from harness.processes import get_error_output, run_neurocut, wait_until
+from harness.processes import get_error_output, is_stopped, run_neurocut, wait_until
 from harness.workload import PROBE_ROWS, make_batch
 from test_lost_commits import (
     LOSS_MESSAGE,
@@ -67,6 +69,117 @@ def test_client_without_a_commit_token_notices_a_restored_directory(
     cluster.stop()
     cluster.start()
     assert get_cluster_id(cluster) == new_id
+
+
+def test_restore_in_place_of_a_new_backup_of_a_running_cluster_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    backup = tmp_path / "backup"
+    pids = cluster.list_pids()
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: all(map(is_stopped, pids)), "every thread has stopped")
+        copy_directory(cluster.directory / "nodes", backup)
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    cluster.get_gateway().train_batch(make_batch(0, ROWS_PER_BATCH))
+    cluster.stop()
+    restore_in_place(backup, cluster.directory / "nodes")
+    assert COPY_MESSAGE in cluster.start(check=False).stderr
+
+
+def test_restore_in_place_after_sigterm_is_refused(create_scenario):
+    cluster, _ = start_and_copy_controllers(create_scenario)
+    # The controllers come last, so that no other node's copy has a later commit.
+    names = sorted(cluster.nodes, key=lambda name: name.startswith("controller"))
+    copies = {name: cluster.copy_disk(name) for name in names}
+    train_batches(cluster, 1)
+    for name in cluster.list_names("controller"):
+        cluster.stop_node(name, signal.SIGTERM)
+    cluster.stop()
+    for name, backup in copies.items():
+        restore_in_place(backup, cluster.get_data_directory(name))
+    cluster.start_nodes(*cluster.nodes)
+    check_stop(cluster, COPY_MESSAGE)
+
+
+@pytest.fixture
+def directory_without_birth_times(tmp_path):
+    """The mount point of an ext4 file system whose inodes are too small for a birth time."""
+    image, directory = tmp_path / "image", tmp_path / "mount"
+    directory.mkdir()
+    subprocess.run(["mkfs.ext4", "-q", "-I", "128", image, "2G"], check=True, capture_output=True)
+    if subprocess.run(["mount", "-o", "loop", image, directory], check=False).returncode != 0:
+        pytest.skip("needs the permission to mount a loop device")
+    yield directory
+    subprocess.run(["umount", "--lazy", directory], check=True)
+    image.unlink()
+
+
+def test_restore_is_refused_without_birth_times(directory_without_birth_times, start_cluster):
+    cluster = start_cluster(servers=1)
+    cluster.stop()
+    directory = directory_without_birth_times / "cluster"
+    backup = directory_without_birth_times / "backup"
+    copy_directory(cluster.directory, directory)
+    assert subprocess.check_output(["stat", "-c", "%W", directory], text=True) == "0\n"
+    run_neurocut("confirm-move", data_dir=directory)
+    cluster = Cluster(directory)
+    try:
+        cluster.start()
+        cluster.stop()
+        copy_directory(directory, backup)
+        cluster.start()
+        cluster.stop()
+        restore_by_rename(backup, directory)
+        assert COPY_MESSAGE in cluster.start(check=False).stderr
+    finally:
+        cluster.stop()
+
+
+def test_controllers_of_a_history_with_more_acceptances_do_not_replace_the_present_one(
+    create_scenario, tmp_path
+):
+    cluster, copies = start_and_copy_controllers(create_scenario)
+    controllers = list(copies)
+
+    def accept_present_id(present_id):
+        cluster.controller_options = {"accept_lost_commits": present_id}
+        cluster.start_nodes(*cluster.nodes)
+        wait_for_new_id(cluster, present_id)
+        cluster.controller_options = {}
+        cluster.wait_until_healthy()
+        return get_cluster_id(cluster)
+
+    first_id = get_cluster_id(cluster)
+    cluster.stop()
+    for name in cluster.nodes:
+        copy_directory(cluster.get_data_directory(name), tmp_path / f"{name}.backup")
+    second_id = accept_present_id(first_id)
+    cluster.stop()
+    accept_present_id(second_id)
+    cluster.stop()
+    for name in cluster.nodes:
+        cluster.get_data_directory(name).rename(tmp_path / f"{name}.lost")
+        (tmp_path / f"{name}.backup").rename(cluster.get_data_directory(name))
+    present_id = accept_present_id(first_id)
+    train_batches(cluster, 3)
+    expected_state = cluster.get_gateway().get_model_state()
+
+    cluster.kill_nodes(*controllers)
+    for name in controllers:
+        cluster.get_data_directory(name).rename(tmp_path / name)
+        (tmp_path / f"{name}.lost").rename(cluster.get_data_directory(name))
+    cluster.start_nodes(*controllers)
+    check_stop(cluster, f"History {present_id}")
+
+    cluster.kill_nodes(*controllers)
+    restore_controllers(cluster, {name: tmp_path / name for name in controllers})
+    cluster.start_nodes(*controllers)
+    cluster.wait_until_healthy()
+    assert get_cluster_id(cluster) == present_id
+    assert cluster.get_gateway().get_model_state() == expected_state
 
 
 def test_moved_directory_keeps_its_id(start_cluster, manage_cluster, tmp_path):
