@@ -44,3 +44,22 @@ Line copies of dropped steps, of which up to 512 MiB stayed for reuse, are freed
 
 The budget allows about 1,040 MB there; the rest was not traced. Training can now produce only one budget of old values in 3 s, or during one checkpoint.
 So under such a load, one hung checkpoint disk delays training for up to its timeout of 20 s. Servers that compute no pass, and all in a replay, can exceed the budget by the steps that start before their next report.
+
+**A slow checkpoint on a server that owns no shard.** `StayWithinTheMemoryBudgetDuringASlowCheckpoint` began to fail with three replicas, by 13 kB. The wider line checksums were suspected, but the excess varies
+with the seed in whole steps. A trace of the status reports showed 19 steps of 120 kB on the checkpoint's writer, whose budget has room for 16. The test allows two steps of slack, and 11 of 24 seeds exceeded that. There were two causes:
+
+1. Only servers that compute passes drop an attempt, and they held no checkpoint. The writer reported a full history once it was over the budget, and further steps started before the report arrived.
+   During a checkpoint, a server now reserves twice the last step's estimated peak, or about five steps' old values, and at most a quarter of the budget.
+2. The old values stopped counting when the write ended, but were freed by the next trim, up to 50 ms later. Steps started in between. They now count until that trim.
+
+| Change | Seeds | Peak minus the test's limit, kB |
+|---|---|---|
+| None | 24 | -106 to +133 |
+| Counting until the trim | 12 | -106 to +13 |
+| The reserve | 12 | -704 to -585 |
+| Both | 40 | -704 to -601 |
+
+`HistoryIsFullFromBelowTheBudgetUntilItsMemoryIsFreed` fails on each of 12 seeds without either change. Training waits that many steps earlier during a checkpoint that fills the budget.
+
+Dropping the attempt on the writer was rejected without a trial: once steps commit without late replicas, it would have to fetch the same deltas anyway.
+The reserve is no hard bound, since a report can be later than five steps. That would need the owners to know the oldest version that their group holds.

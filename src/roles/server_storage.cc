@@ -84,6 +84,7 @@ void ServerStorage::DiscardLostState(const wire::StateId& state) {
 void ServerStorage::DiscardExpiredStates() {
   export_source_.DiscardExpiredLeases();
   replica_.TrimUndoLog();
+  held_version_at_trim_ = checkpoint_writer_.GetHeldVersion();
 }
 
 TimePoint ServerStorage::AdvanceTransfers() {

@@ -34,8 +34,11 @@ class ServerStorage {
                 runtime::Directory& checkpoints, state::Replica& replica, size_t thread_count,
                 const Callbacks& callbacks);
 
-  // The version that a checkpoint keeps in the undo log while it is written.
-  std::optional<Version> GetHeldVersion() const { return checkpoint_writer_.GetHeldVersion(); }
+  // The version that a checkpoint keeps in the undo log. Its old values outlive the write until the
+  // next DiscardExpiredStates.
+  std::optional<Version> GetHeldVersion() const {
+    return held_version_at_trim_ ? held_version_at_trim_ : checkpoint_writer_.GetHeldVersion();
+  }
   // A status would otherwise omit checkpoints that are on the disk.
   bool is_ready_to_report() const { return checkpoint_store_.is_scanned(); }
   void FillStatus(wire::ServerStatus& status) const;
@@ -70,6 +73,7 @@ class ServerStorage {
   state::SnapshotCopier snapshot_copier_;
   state::RollbackPreparer rollback_;
   state::Scrubber scrubber_;
+  std::optional<Version> held_version_at_trim_;
 };
 
 }  // namespace neurocut::roles

@@ -107,9 +107,16 @@ bool AttemptParticipant::EnforceMemoryBudget(std::optional<Version> checkpoint_v
   const uint64_t history_bytes = replica_.GetUndoLogBytes(checkpoint_version);
   const bool has_dropped = DropAttemptOverBudget(history_bytes);
   const bool was_full = max_history_bytes_.has_value();
+  const uint64_t budget = GetMemoryBudget();
+  // During a checkpoint this server may hold more than the owners, which then drop no attempt. So
+  // it reserves room for the steps that start before the coordinator has its report.
+  constexpr uint64_t kReservedPeakCount = 2;
+  const uint64_t step_peak_bytes = replica_.partition().GetLastChangeCount() * kPeakBytesPerChange;
+  const uint64_t reserved_bytes =
+      checkpoint_version ? std::min(kReservedPeakCount * step_peak_bytes, budget / 4) : 0;
   // Waiting for half of it to expire bounds the number of attempts that a step needs.
-  if (!was_full && ((has_dropped && lacks_memory_) || history_bytes > GetMemoryBudget())) {
-    max_history_bytes_ = std::min(history_bytes / 2, GetMemoryBudget());
+  if (!was_full && ((has_dropped && lacks_memory_) || history_bytes + reserved_bytes > budget)) {
+    max_history_bytes_ = std::min(history_bytes / 2, budget);
   }
   if (max_history_bytes_ && history_bytes <= *max_history_bytes_) max_history_bytes_.reset();
   return has_dropped || max_history_bytes_.has_value() != was_full;

@@ -252,6 +252,35 @@ TEST_P(ConsecutiveStepsTest, StayWithinTheMemoryBudgetDuringASlowCheckpoint) {
   EXPECT_LE(peak_bytes_, idle_bytes_ * 5 / 4 + kBaseBytes);
 }
 
+// The first server writes the checkpoint. With three replicas, another one owns the steps.
+TEST_P(ConsecutiveStepsTest, HistoryIsFullFromBelowTheBudgetUntilItsMemoryIsFreed) {
+  SendConsecutiveBatches(/*batch_count=*/1, /*row_count=*/20);
+  run_->cluster.GetMachine(NodeId(0)).write_resume_time = run_->scheduler.now() + 15s;
+  AdminClient admin(*run_);
+  admin.Start(MakeAdminRequest(wire::AdminRequest::CREATE_SNAPSHOT));
+  ASSERT_TRUE(run_->scheduler.RunUntil([&] { return is_writing_checkpoint_; }, 2s));
+  std::optional<uint64_t> full_bytes;
+  uint32_t resume_count = 0;
+  run_->cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
+    if (sender != NodeId(0) || !message.has_server_status()) return true;
+    const uint64_t byte_count = message.server_status().report().parameter_bytes();
+    peak_bytes_ = std::max(peak_bytes_, byte_count);
+    if (message.server_status().attempt_progress().is_history_full()) {
+      full_bytes = byte_count;
+    } else if (full_bytes) {
+      EXPECT_LT(byte_count, *std::exchange(full_bytes, std::nullopt));
+      ++resume_count;
+    }
+    return true;
+  });
+  SendConsecutiveBatches(/*batch_count=*/40, /*row_count=*/20);
+  EXPECT_TRUE(run_->scheduler.RunUntil([&] { return admin.is_idle(); }, 30s));
+  run_->cluster.set_interceptor(nullptr);
+  EXPECT_GT(resume_count, 0);
+  // This equals the budget, which includes the line copies in idle_bytes_.
+  EXPECT_LE(peak_bytes_, idle_bytes_ + kBaseBytes + idle_bytes_ / 10);
+}
+
 TEST_P(ConsecutiveStepsTest, BatchThatFitsAloneIsNotRejected) {
   SendConsecutiveBatches(/*batch_count=*/10, /*row_count=*/20);
   SendConsecutiveBatches(/*batch_count=*/3, /*row_count=*/60);
