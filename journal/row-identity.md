@@ -29,7 +29,12 @@ A run that skipped rows by id or statement gives no such proof, because the skip
 ## What went wrong
 
 - One hash of each number, rounded to 10 decimals, refused 45 of 1,500 float32 rows that pandas had saved in two formats. The shortest text of a float32 and its exact value
-  round differently, and no coarser grid avoids every boundary. Such rows now carry both readings in 15 and 16 bits. So about one changed row in 20,000 of them is skipped instead of refused.
+  round differently, and no coarser grid avoids every boundary. Both readings in one key, with 15 and 16 bits, skipped about one changed row in 20,000 of them instead of refusing it.
+  Now each reading has a key of its own, with all 32 bits, and a second query is sent only for a known id that the first reading does not match. Such a row takes two entries of a page.
+  Not built: bits from the hash of the exact id would leave case-sensitive ids without a remedy, and wider keys would cost memory for every row.
+- A spreadsheet's copy of ids with over 15 digits has other valid ids, and was learned again. Normalizing ids to 15 digits would make consecutive long ids collide, so the check uses the column:
+  a digit after the 15th is zero by chance with a probability of 0.1. Four such zeros and no exact long id refuse one in 10,000 tiny files of random ids. A run within a file needs 20, because each row may start one, and
+  ids with zero low bits end in 0 twice as often. An empty model refuses such a file too, or the original would later be the repeat. Times in nanoseconds can look the same, hence `--assume exact-ids`.
 - A remembered statement counted as proof, and so overrode a later statement that corrected it.
 - A search that read a source's runs just before another run's first batch, and the horizon just after it, refused a valid file. It is now repeated.
 - A query for the undone batches of a run read the pages, and so failed once they had expired. The producer query's `rolled_back_ranges` replaced it.

@@ -20,7 +20,8 @@ constexpr size_t kMaxOverheadBytes = 2048;
 StatusOr<wire::FileRows> ParseFileRows(std::string_view text, uint64_t sequence, size_t row_count) {
   std::string bytes;
   wire::FileRows rows;
-  if (text.size() > 2 * (row_count * sizeof(runtime::RowKey) + kMaxOverheadBytes) ||
+  const size_t max_key_bytes = row_count * runtime::kMaxKeysPerRow * sizeof(runtime::RowKey);
+  if (text.size() > 2 * (max_key_bytes + kMaxOverheadBytes) ||
       !absl::Base64Unescape({text.data(), text.size()}, &bytes) || !rows.ParseFromString(bytes)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "file_rows is not a FileRows message for {} rows in base64", row_count);
@@ -33,11 +34,14 @@ StatusOr<wire::FileRows> ParseFileRows(std::string_view text, uint64_t sequence,
                      "the last_sequence of file_rows must be from {} to {}", sequence,
                      runtime::kMaxSequence);
   }
-  const size_t key_count = rows.id_column().empty() ? 0 : row_count;
-  if (std::cmp_not_equal(rows.id_keys_size(), key_count) ||
-      std::cmp_not_equal(rows.content_keys_size(), key_count)) {
+  const size_t min_key_count = rows.id_column().empty() ? 0 : row_count;
+  const size_t max_key_count = min_key_count * runtime::kMaxKeysPerRow;
+  if (std::cmp_less(rows.id_keys_size(), min_key_count) ||
+      std::cmp_greater(rows.id_keys_size(), max_key_count) ||
+      rows.content_keys_size() != rows.id_keys_size()) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "file_rows must have {} id_keys and as many content_keys", key_count);
+                     "file_rows must have {} to {} id_keys and as many content_keys", min_key_count,
+                     max_key_count);
   }
   if (std::max(rows.id_column().size(), rows.time_column().size()) > kMaxColumnNameBytes) {
     return MakeError(StatusCode::kOutOfRange,

@@ -8,6 +8,8 @@ namespace neurocut::runtime {
 
 // Controllers answer a query on the thread that commits steps.
 inline constexpr size_t kMaxQueriedRowKeyCount = 512;
+// A row whose numbers writers round in two ways has a key for each reading.
+inline constexpr size_t kMaxKeysPerRow = 2;
 
 // How a row compares with an earlier one. If several apply, the highest counts.
 enum class RowMatch : uint8_t {
@@ -20,23 +22,13 @@ enum class RowMatch : uint8_t {
 
 // Part of the disk format.
 struct RowKey {
-  // Values that writers round in two ways have two readings, each of which fills a part of the
-  // value hash. If either row has the ambiguous bit, one equal part suffices.
-  static constexpr uint32_t kAmbiguousBit = 0x8000'0000;
-  static constexpr uint32_t kFirstReadingMask = 0x7fff'0000;
-  static constexpr uint32_t kSecondReadingMask = 0x0000'ffff;
-
   uint32_t GetSpellingHash() const { return static_cast<uint32_t>(content >> 32); }
   uint32_t GetValueHash() const { return static_cast<uint32_t>(content); }
 
   RowMatch Compare(RowKey other) const {
     using enum RowMatch;
     if (id != other.id) return kUnknownId;
-    const uint32_t difference = GetValueHash() ^ other.GetValueHash();
-    const bool has_same_values =
-        ((content | other.content) & kAmbiguousBit) == 0
-            ? difference == 0
-            : (difference & kFirstReadingMask) == 0 || (difference & kSecondReadingMask) == 0;
+    const bool has_same_values = GetValueHash() == other.GetValueHash();
     if (GetSpellingHash() == other.GetSpellingHash()) {
       return has_same_values ? kSameRow : kChangedValues;
     }

@@ -128,7 +128,8 @@ void AddTrainCommand(CLI::App& app) {
   command
       .add_option("--assume", options->statements,
                   "Where the cluster cannot tell which rows are new: new, learned-rows=N or "
-                  "learned-until=TIME. Also corrected, which skips known ids with other values")
+                  "learned-until=TIME. Also corrected, which skips known ids with other values, "
+                  "and exact-ids, for long ids that only look rounded")
       ->type_name("STATEMENT")
       ->allow_extra_args(false);
   file->table.row_order = RowOrder::kFileUnlessGrouped;

@@ -106,9 +106,9 @@ Status BatchSender::EnqueueBatch(size_t batch_index) {
   for (const uint64_t row : GetBatchRows(batch_index)) {
     RETURN_IF_ERROR(spool_.AppendJson(row, body));
     body += ',';
-    if (!spool_.keys().empty()) {
-      file_rows.add_id_keys(spool_.keys()[row].id);
-      file_rows.add_content_keys(spool_.keys()[row].content);
+    for (const runtime::RowKey key : spool_.ListKeys(row)) {
+      file_rows.add_id_keys(key.id);
+      file_rows.add_content_keys(key.content);
     }
     if (!spool_.times().empty()) {
       const EventTime time = spool_.times()[row];

@@ -17,10 +17,21 @@ std::pair<uint64_t, uint32_t> GetExactId(runtime::RowKey key) {
   return {key.id, key.GetSpellingHash()};
 }
 
+runtime::RowMatch CompareRows(const RowSpool& spool, uint64_t row, uint64_t earlier_row) {
+  runtime::RowMatch match = kUnknownId;
+  for (const runtime::RowKey key : spool.ListKeys(row)) {
+    for (const runtime::RowKey earlier_key : spool.ListKeys(earlier_row)) {
+      match = std::max(match, key.Compare(earlier_key));
+    }
+  }
+  return match;
+}
+
 }  // namespace
 
-IdMatcher::IdMatcher(std::span<const runtime::RowKey> keys)
-    : keys_(keys), sorted_rows_(keys.size()), local_matches_(keys.size()) {
+IdMatcher::IdMatcher(const RowSpool& spool)
+    : spool_(spool), keys_(spool.keys()), sorted_rows_(keys_.size()), local_matches_(keys_.size()) {
+  const std::span<const runtime::RowKey> keys = keys_;
   std::iota(sorted_rows_.begin(), sorted_rows_.end(), 0);
   std::ranges::sort(sorted_rows_, {},
                     [keys](uint64_t row) { return std::pair(GetExactId(keys[row]), row); });
@@ -28,17 +39,21 @@ IdMatcher::IdMatcher(std::span<const runtime::RowKey> keys)
   for (size_t index = 0; index < sorted_rows_.size(); ++index) {
     const uint64_t row = sorted_rows_[index];
     if (!first_rows.empty() && GetExactId(keys[first_rows.back()]) == GetExactId(keys[row])) {
-      local_matches_[row] = keys[row].Compare(keys[first_rows.back()]);
+      local_matches_[row] = CompareRows(spool, row, first_rows.back());
     } else {
       first_rows.push_back(row);
     }
     if (index + 1 < keys.size() && keys[sorted_rows_[index + 1]].id == keys[row].id) continue;
     if (first_rows.size() > 1) {
       std::ranges::sort(first_rows);
-      absl::flat_hash_set<uint32_t> value_hashes = {keys[first_rows.front()].GetValueHash()};
-      for (const uint64_t later_row : std::span(first_rows).subspan(1)) {
-        const bool has_new_values = value_hashes.insert(keys[later_row].GetValueHash()).second;
-        local_matches_[later_row] = has_new_values ? kSimilarId : kRespelledId;
+      absl::flat_hash_set<uint32_t> value_hashes;
+      for (const uint64_t first_row : first_rows) {
+        bool has_new_values = true;
+        for (const runtime::RowKey key : spool.ListKeys(first_row)) {
+          has_new_values &= value_hashes.insert(key.GetValueHash()).second;
+        }
+        if (first_row == first_rows.front()) continue;
+        local_matches_[first_row] = has_new_values ? kSimilarId : kRespelledId;
       }
     }
     first_rows.clear();
@@ -59,6 +74,20 @@ StatusOr<std::vector<runtime::RowMatch>> IdMatcher::FetchLearnedMatches(
   ASSIGN_OR_RETURN(const auto fetched, FetchRowMatches(client, keys_, rows));
   std::vector<runtime::RowMatch> matches(keys_.size());
   for (size_t index = 0; index < rows.size(); ++index) matches[rows[index]] = fetched[index];
+  // Only for a known id can the second reading give another result.
+  std::erase_if(rows, [&](uint64_t row) {
+    return matches[row] == kUnknownId || matches[row] == kSameRow ||
+           spool_.ListKeys(row).size() == 1;
+  });
+  std::vector<runtime::RowKey> second_keys;
+  second_keys.reserve(rows.size());
+  for (const uint64_t row : rows) second_keys.push_back(spool_.ListKeys(row).back());
+  std::vector<uint64_t> indices(rows.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  ASSIGN_OR_RETURN(const auto second_matches, FetchRowMatches(client, second_keys, indices));
+  for (const uint64_t index : indices) {
+    matches[rows[index]] = std::max(matches[rows[index]], second_matches[index]);
+  }
   return matches;
 }
 

@@ -7,14 +7,15 @@
 
 #include "runtime/row_key.h"
 #include "tools/client/blocking_client.h"
+#include "tools/file_training/row_spool.h"
 
 namespace neurocut::tools {
 
 // Immutable, and so thread-safe.
 class IdMatcher {
  public:
-  // `keys` must outlive this object.
-  explicit IdMatcher(std::span<const runtime::RowKey> keys);
+  // `spool` must outlive this object.
+  explicit IdMatcher(const RowSpool& spool);
 
   // By row index: how each row compares with the rows before it.
   const std::vector<runtime::RowMatch>& local_matches() const { return local_matches_; }
@@ -27,6 +28,7 @@ class IdMatcher {
       BlockingClient& client, const std::vector<bool>& ignored_rows) const;
 
  private:
+  const RowSpool& spool_;
   std::span<const runtime::RowKey> keys_;
   std::vector<uint64_t> sorted_rows_;  // By id key, then by the id's spelling, then by index.
   std::vector<runtime::RowMatch> local_matches_;

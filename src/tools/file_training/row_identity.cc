@@ -128,20 +128,19 @@ void RowKeyHasher::AppendField(size_t slot, const std::string& text) {
   }
 }
 
-StatusOr<runtime::RowKey> RowKeyHasher::HashRow(std::string_view id, const TableRow& row,
-                                                const std::optional<EventTime>& time) {
+StatusOr<RowIdentity> RowKeyHasher::HashRow(std::string_view id, const TableRow& row,
+                                            const std::optional<EventTime>& time) {
   const absl::string_view stripped = absl::StripAsciiWhitespace({id.data(), id.size()});
   id = {stripped.data(), stripped.size()};
-  ASSIGN_OR_RETURN(const std::string normalized_id, NormalizeId(id, buffer_));
+  ASSIGN_OR_RETURN(std::string normalized_id, NormalizeId(id, buffer_));
   id = RemoveZeroFraction(id);
   readings_.fill(row.label ? "1" : "0");
   for (size_t slot = 0; slot < row.values.size(); ++slot) AppendField(slot, row.values[slot]);
   if (time) AppendText(fmt::to_string(time->first));
-  using runtime::RowKey;
-  return RowKey{HashBytes(normalized_id),
-                HashBytes(id) << 32 | (readings_[0] == readings_[1] ? 0 : RowKey::kAmbiguousBit) |
-                    (HashBytes(readings_[0]) & RowKey::kFirstReadingMask) |
-                    (HashBytes(readings_[1]) & RowKey::kSecondReadingMask)};
+  const runtime::RowKey key = {
+      HashBytes(normalized_id),
+      HashBytes(id) << 32 | static_cast<uint32_t>(HashBytes(readings_[0]))};
+  return RowIdentity{std::move(normalized_id), key, static_cast<uint32_t>(HashBytes(readings_[1]))};
 }
 
 }  // namespace neurocut::tools

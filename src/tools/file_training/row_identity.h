@@ -15,15 +15,22 @@
 
 namespace neurocut::tools {
 
-// Gives a row the same key in CSV and in JSON Lines. Not thread-safe.
+struct RowIdentity {
+  std::string normalized_id;
+  runtime::RowKey key;
+  // Of the other reading of the row's numbers. For most rows it equals that of `key`.
+  uint32_t second_value_hash = 0;
+};
+
+// Gives a row a common key in CSV and in JSON Lines. Not thread-safe.
 class RowKeyHasher {
  public:
   // `options` are those of the rows' reader.
   explicit RowKeyHasher(const TableOptions& options);
 
   // Fails for an empty `id`, and for one that is a rounded number.
-  StatusOr<runtime::RowKey> HashRow(std::string_view id, const TableRow& row,
-                                    const std::optional<EventTime>& time);
+  StatusOr<RowIdentity> HashRow(std::string_view id, const TableRow& row,
+                                const std::optional<EventTime>& time);
 
  private:
   void AppendText(std::string_view text);

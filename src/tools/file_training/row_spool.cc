@@ -10,6 +10,7 @@
 #include "api/http/json_text.h"
 #include "base/bytes.h"
 #include "base/files.h"
+#include "tools/file_training/rounded_ids.h"
 #include "tools/file_training/row_identity.h"
 #include "tools/tables/cell_text.h"
 #include "tools/tables/spelling_counter.h"
@@ -96,6 +97,7 @@ Status RowSpool::AddFile(const std::string& path, const ModelDescription& model,
 Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
   const model::FeatureSettings& features = reader.options().features;
   RowKeyHasher hasher(reader.options());
+  RoundedIdDetector rounded_ids;
   std::vector<SpellingCounter> spellings(features.categorical.size() - features.timestamp_count);
   const TableRow& cells = reader.table_row();
   const auto add_location = [&](const Status& error, const std::string& column) {
@@ -116,10 +118,12 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
       time = times_.emplace_back(*parsed);
     }
     if (!id_column_.empty()) {
-      const StatusOr<runtime::RowKey> key =
+      const StatusOr<RowIdentity> identity =
           hasher.HashRow(get_cell(cells.ids.front()), cells, time);
-      if (!key.ok()) return add_location(key.status(), id_column_);
-      keys_.push_back(*key);
+      if (!identity.ok()) return add_location(identity.status(), id_column_);
+      rounded_ids.AddId(identity->normalized_id, row_count());
+      keys_.push_back(identity->key);
+      second_value_hashes_.push_back(identity->second_value_hash);
     }
     if (std::fwrite(row.json.data(), row.json.size(), 1, json_file_.get()) != 1) {
       return MakeFileError();
@@ -138,9 +142,19 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
     file.may_be_truncated = cells.may_be_truncated;
   }
   file.end = row_count();
+  file.rounded_id_row = rounded_ids.FindRoundedRow();
   file.spelling_error = CheckSpellings(
       features, spellings, {file.row_count() - file.positive_count, file.positive_count});
   return OkStatus();
+}
+
+absl::InlinedVector<runtime::RowKey, runtime::kMaxKeysPerRow> RowSpool::ListKeys(
+    uint64_t row_index) const {
+  if (keys_.empty()) return {};
+  const runtime::RowKey key = keys_[row_index];
+  const uint32_t value_hash = second_value_hashes_[row_index];
+  if (value_hash == key.GetValueHash()) return {key};
+  return {key, runtime::RowKey{key.id, uint64_t{key.GetSpellingHash()} << 32 | value_hash}};
 }
 
 Status RowSpool::AppendJson(uint64_t row_index, std::string& output) {

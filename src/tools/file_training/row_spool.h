@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <cstdio>
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <span>
 #include <string>
@@ -23,8 +26,9 @@ struct SpooledFile {
   uint64_t begin = 0;
   uint64_t end = 0;
   uint64_t positive_count = 0;
-  bool may_be_truncated = false;  // That of its last TableRow.
-  Status spelling_error;          // See SpellingCounter.
+  bool may_be_truncated = false;           // That of its last TableRow.
+  Status spelling_error;                   // See SpellingCounter.
+  std::optional<uint64_t> rounded_id_row;  // See RoundedIdDetector.
 };
 
 // A validated copy of all rows of a command's inputs, in an unnamed temporary file. It lets a pipe
@@ -51,6 +55,8 @@ class RowSpool {
   std::span<const runtime::RowKey> keys() const { return keys_; }
   std::span<const EventTime> times() const { return times_; }
 
+  // One key for each reading of the row's numbers. The first is that in keys().
+  absl::InlinedVector<runtime::RowKey, runtime::kMaxKeysPerRow> ListKeys(uint64_t row_index) const;
   bool GetLabel(uint64_t row_index) const { return labels_[row_index]; }
   uint64_t GetLineNumber(uint64_t row_index) const { return line_numbers_[row_index]; }
   // Of the text and labels of the first `row_count` rows of `file`, which has at least that many.
@@ -88,6 +94,7 @@ class RowSpool {
   std::vector<uint64_t> line_numbers_;
   std::vector<uint64_t> prefix_hashes_;
   std::vector<runtime::RowKey> keys_;
+  std::vector<uint32_t> second_value_hashes_;
   std::vector<EventTime> times_;
 };
 

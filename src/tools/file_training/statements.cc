@@ -13,6 +13,10 @@ Status AddStatement(const std::string& text, int64_t now, Statements& statements
     statements.skips_changed_rows = true;
     return OkStatus();
   }
+  if (text == "exact-ids") {
+    statements.are_ids_exact = true;
+    return OkStatus();
+  }
   if (statements.DeclaresNewRows()) {
     return absl::InvalidArgumentError("give only one of new, learned-rows and learned-until");
   }
@@ -25,7 +29,7 @@ Status AddStatement(const std::string& text, int64_t now, Statements& statements
   } else if (!text.starts_with("learned-rows=") ||
              !absl::SimpleAtoi(value, &statements.learned_row_count.emplace())) {
     return absl::InvalidArgumentError(
-        "expected new, corrected, learned-rows=N or learned-until=TIME");
+        "expected new, corrected, exact-ids, learned-rows=N or learned-until=TIME");
   }
   return OkStatus();
 }

@@ -24,6 +24,7 @@ struct Statements {
   std::optional<uint64_t> learned_row_count;  // From the file's first row on.
   std::optional<int64_t> learned_until;       // The last second, as a Unix time.
   bool skips_changed_rows = false;
+  bool are_ids_exact = false;  // Although they look rounded.
 };
 
 }  // namespace neurocut::tools

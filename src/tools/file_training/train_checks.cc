@@ -13,8 +13,8 @@
 namespace neurocut::tools {
 namespace {
 
-// Each row also needs a label, two commas, and its key in base64.
-constexpr size_t kRowOverheadBytes = 3 + 2 * sizeof(runtime::RowKey);
+// Each row also needs a label, two commas, and its keys in base64.
+constexpr size_t kRowOverheadBytes = 3 + 2 * runtime::kMaxKeysPerRow * sizeof(runtime::RowKey);
 constexpr size_t kMaxRowBytesPerBatch = api::HttpLimits().max_body_bytes - (64 << 10);
 
 uint64_t CountRowsThatAlwaysFit(const RowSpool& spool) {

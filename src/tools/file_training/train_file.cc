@@ -29,7 +29,7 @@ class Trainer {
         options_(options),
         statements_(statements),
         spool_(spool),
-        ids_(spool.keys()),
+        ids_(spool),
         last_rollback_version_(last_rollback_version) {
     summary_.row_count = spool.row_count();
     for (const SpooledFile& file : spool.files()) summary_.positive_count += file.positive_count;
@@ -155,6 +155,16 @@ Status CheckInputs(const RowSpool& spool, const TrainOptions& options,
                      "no row has the label {}; check --positive, or name the other label with "
                      "--negative if all rows are negative",
                      api::QuoteExcerpt(*options.table.positive_value));
+  }
+  for (const SpooledFile& file : spool.files()) {
+    if (!file.rounded_id_row || statements.are_ids_exact) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "from {} on, the ids in the column {} have only zeros after their 15th digit. "
+                     "A spreadsheet rounds longer numbers like that, and rows with changed ids "
+                     "could be learned twice. Train the original file, or import the column as "
+                     "text. Pass --assume exact-ids if these are the original ids",
+                     spool.FormatLines({*file.rounded_id_row}),
+                     api::QuoteExcerpt(spool.id_column()));
   }
   if (statements.learned_row_count > spool.row_count()) {
     return MakeError(StatusCode::kInvalidArgument,

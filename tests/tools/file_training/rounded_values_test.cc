@@ -1,0 +1,168 @@
+// Copies of a table whose ids or numbers have lost digits.
+#include <absl/strings/escaping.h>
+
+#include <cmath>
+
+#include "api/file_rows_parser.h"
+#include "base/random.h"
+#include "tests/tools/file_training/train_fixture.h"
+#include "tools/file_training/rounded_ids.h"
+
+namespace neurocut::tools {
+namespace {
+
+using testing::HasSubstr;
+
+std::string RoundId(std::string id) {
+  std::fill(id.begin() + (id.starts_with('-') ? 16 : 15), id.end(), '0');
+  return id;
+}
+
+// For a value in the normal range of float16, which has 11 significant bits.
+double RoundToFloat16(double value) {
+  const int exponent = std::ilogb(value) - 10;
+  return std::ldexp(std::nearbyint(std::ldexp(value, -exponent)), exponent);
+}
+
+std::string FormatRow(size_t id, std::string_view amount, bool label = false) {
+  return fmt::format("{},{},{:d}\n", id, amount, label);
+}
+
+class RoundedValuesTest : public TrainFixture {
+ protected:
+  RoundedValuesTest() : TrainFixture({}) {}
+
+  StatusOr<TrainSummary> TrainRows(const std::string& rows,
+                                   std::vector<std::string> statements = {}) {
+    const std::string name = fmt::format("{}.csv", ++file_count);
+    return TrainPaths(
+        {WriteText(name, "id,amount,y\n" + rows)},
+        {.id_column = "id", .statements = std::move(statements), .batch_rows = 10'000});
+  }
+
+  // Returns a float32 whose shortest text rounds to other 10 decimals than its exact value.
+  float DrawAmbiguousFloat() {
+    while (true) {
+      const auto value = static_cast<float>((1'000'000'000 + random.DrawBelow(800'000'000)) / 2e12);
+      const double shortest_value = std::stod(fmt::to_string(value));
+      if (std::nearbyint(shortest_value * 1e10) != std::nearbyint(double{value} * 1e10))
+        return value;
+    }
+  }
+
+  Random random{1};
+  int file_count = 0;
+};
+
+TEST_F(RoundedValuesTest, CopyWithFifteenDigitIdsIsRefused) {
+  Events learned_events;
+  for (const std::string prefix : {"4", "-41", "4123"}) {
+    Events events = MakeEvents(20);
+    for (Event& event : events) {
+      event.id = fmt::format("{}{:015}", prefix, random.DrawBelow(1'000'000'000'000'000));
+    }
+    ASSERT_EQ(Train("a.csv", events, {.id_column = "id"}), OkStatus());
+    learned_events.insert(learned_events.end(), events.begin(), events.end());
+    Events copy = events;
+    for (Event& event : copy) event.id = RoundId(event.id);
+    Events extended_copy = copy;
+    extended_copy.push_back(events[0]);
+    extended_copy.back().id.back() = '7';
+    for (const Events& rows : {copy, Slice(copy, 0, 4), extended_copy}) {
+      EXPECT_THAT(GetRefusal("b.csv", rows, {.statements = {"new", "corrected"}}),
+                  testing::ContainsRegex("from line 2 on.*15th digit.*--assume exact-ids"));
+    }
+  }
+  ExpectOnlyLearned(learned_events);
+}
+
+TEST_F(RoundedValuesTest, IdsThatOnlyLookRoundedPassWithAStatement) {
+  Events events = MakeEvents(20);
+  for (Event& event : events) event.id = fmt::format("{}000000000", event.time);
+  EXPECT_THAT(GetRefusal("a.csv", events, {.id_column = "id"}), HasSubstr("15th digit"));
+  const TrainOptions options = {.id_column = "id", .statements = {"new", "exact-ids"}};
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 10), options), OkStatus());
+  ASSERT_EQ(Train("b.jsonl", events, options), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(RoundedValuesTest, OrdinaryIdsDoNotLookRounded) {
+  std::array<RoundedIdDetector, 5> detectors;
+  for (uint64_t index = 0; index < 200'000; ++index) {
+    const std::array ids = {fmt::to_string(1'000'000'000'000'000'000 + index),
+                            fmt::to_string(random.DrawBelow(10'000'000'000'000'000)),
+                            fmt::to_string(random.DrawBelow(uint64_t{1} << 41) << 22),
+                            fmt::format("{:020}", index * 100'000),
+                            fmt::format("tx{}0000000000000000", index)};
+    for (size_t slot = 0; slot < ids.size(); ++slot) detectors[slot].AddId(ids[slot], index);
+  }
+  for (const RoundedIdDetector& detector : detectors) EXPECT_FALSE(detector.FindRoundedRow());
+}
+
+TEST_F(RoundedValuesTest, EachReadingOfATinyFloat32IsTheSameRow) {
+  std::array<std::string, 3> texts;
+  for (size_t id = 0; id < 300; ++id) {
+    const float value = DrawAmbiguousFloat();
+    const std::string shortest_text = fmt::to_string(value);
+    // A copy of the exact value, or of the shortest text as a float64.
+    const double copy =
+        id % 2 == 0 ? value : std::nearbyint(std::stod(shortest_text) * 1e10) / 1e10;
+    const std::array rows = {FormatRow(id, shortest_text), FormatRow(id, fmt::to_string(copy))};
+    texts[0] += rows[id / 2 % 2];
+    texts[1] += rows[1 - id / 2 % 2];
+    texts[2] += FormatRow(id + 300, shortest_text) + FormatRow(id + 300, fmt::to_string(copy));
+  }
+  ASSERT_EQ(TrainRows(texts[0]).value().applied_row_count, 300);
+  EXPECT_EQ(TrainRows(texts[1]).value().skipped_row_count, 300);
+  EXPECT_EQ(TrainRows(texts[2]).value().applied_row_count, 300);
+}
+
+TEST(RowKeyCountTest, BatchHasOneOrTwoKeysForEachRow) {
+  wire::FileRows rows;
+  rows.set_run(1);
+  rows.set_source(1);
+  rows.set_id_column("id");
+  for (const int key_count : {999, 1000, 2000, 2001}) {
+    rows.mutable_id_keys()->Resize(key_count, 1);
+    rows.mutable_content_keys()->Resize(key_count, 1);
+    const std::string text = absl::Base64Escape(rows.SerializeAsString());
+    EXPECT_EQ(api::ParseFileRows(text, /*sequence=*/0, /*row_count=*/1000).ok(),
+              key_count % 1000 == 0);
+  }
+}
+
+TEST_F(RoundedValuesTest, EveryChangedRowWithATinyFloat32IsRefused) {
+  std::array<std::string, 2> texts;
+  for (size_t id = 0; id < 100'000; ++id) {
+    const float value = DrawAmbiguousFloat();
+    texts[0] += FormatRow(id, fmt::to_string(value));
+    texts[1] += FormatRow(id, fmt::to_string(DrawAmbiguousFloat()), /*label=*/true);
+  }
+  ASSERT_EQ(TrainRows(texts[0]).status(), OkStatus());
+  EXPECT_THAT(GetMessage(TrainRows(texts[1]).status()), HasSubstr("lines 2 to 100001: the id"));
+}
+
+TEST_F(RoundedValuesTest, Float32CopyIsSkippedAndFloat16CopyIsRefused) {
+  std::string original_text;
+  std::string float16_text;
+  std::array<std::string, 2> float32_texts;
+  for (size_t id = 0; id < 2000; ++id) {
+    const double amount = (1 + random.DrawBelow(1'000'000)) / 100.0;
+    const auto narrowed = static_cast<float>(amount);
+    original_text += FormatRow(id, fmt::to_string(amount));
+    float32_texts[0] += FormatRow(id, fmt::to_string(narrowed));
+    float32_texts[1] += FormatRow(id, fmt::to_string(double{narrowed}));
+    float16_text += FormatRow(id, fmt::to_string(RoundToFloat16(amount)));
+  }
+  ASSERT_EQ(TrainRows(original_text).value().applied_row_count, 2000);
+  for (const std::string& text : float32_texts) {
+    EXPECT_EQ(TrainRows(text, {"new"}).value().skipped_row_count, 2000);
+  }
+  EXPECT_THAT(GetMessage(TrainRows(float16_text, {"new"}).status()),
+              HasSubstr("--assume corrected"));
+  EXPECT_EQ(TrainRows(float16_text, {"new", "corrected"}).value().skipped_row_count, 2000);
+  EXPECT_EQ(service.GetAppliedLogits().size(), 2000);
+}
+
+}  // namespace
+}  // namespace neurocut::tools
