@@ -89,7 +89,10 @@ def test_scores_and_digest_follow_the_documented_arithmetic(cluster, directory):
         model.apply_step(evaluations, content.labels)
         labels += content.labels
     assert gateway.get_model_state() == (model.get_digest(), len(labels))
-    # An empty transaction would set the input of an absent field.
+    # An empty transaction sets the input of an absent field, so only empty inputs give the prior.
+    (inputs,) = model.encode_rows(Content("transactions", [{}], [0], is_valid=True))
+    (score,) = gateway.score_rows([{}], min_version=reply["version"])["scores"]
+    assert round_to_float32(score) == model.evaluate_row(inputs).score
     request = {"inputs": [{"indices": [], "values": []}], "min_version": reply["version"]}
     (empty_row_score,) = gateway.fetch_json("/v1/score", request)["scores"]
     assert empty_row_score == pytest.approx((sum(labels) + 0.5) / (len(labels) + 1))
