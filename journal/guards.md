@@ -34,6 +34,7 @@ vary by 10%, and so K is 150. Mixed traffic reaches that limit only if the rarer
 Files in their own order have longer runs than chance gives: the handbook's longest is 3,527 negatives (K = 30), and that of the unshuffled sales 425 (K = 37).
 A limit is therefore at least four times the file's longest run. That must not apply to a grouped file, or its limits would admit its own order. Testing only the longest
 run misses a file of ten grouped weeks, so the test is the share of a label's rows in runs beyond the limit.
+One attack wave can exceed that share in a small file, so the longest run is left out if [mixed rows follow it](input-files.md#rows-that-are-grouped-by-label). Leaving out every such run would admit weeks with appended chargebacks.
 
 With these limits, each accuracy table except the largest generated one passes in its own order, also when it is drafted from its first half. The closest is MovieLens, with a run of 215 and a limit of 416.
 All 1.75 million handbook rows were trained on a model drafted from the first 100,000.

@@ -25,6 +25,11 @@ Counting label changes would miss confirmed fraud that is appended to a mixed fi
 An improbable run alone is not enough, because one stolen card gives one. Shuffling by default would discard time order,
 which online learning needs under drift, and only the user knows whether a long run really happened.
 
+Refusing every run of 100 positives also refused an attack wave that the limits drafted from the same file allow. The harm depends on the rows that follow it.
+With 300 consecutive positives among 40,000 rows, of which 2.9% are positive, the mean score was 0.083 after 1,000 further rows, 0.055 after 3,000 and 0.033 after 20,000, against 0.034 without the wave.
+A wave of 1,200 gave 0.038 after 12,100 further rows.
+So a run of the rarer label passes if the drafted limit allows it and 3,000 rows follow, or ten times its length if that is more. They must have 20 runs, or a file with all fraud first would pass.
+
 ## The header
 
 Taking the first line that names any column made `Merchant,All` the header for `train`, but not for `draft`, which

@@ -17,12 +17,21 @@ constexpr double kMaxShareRatio = 2;
 
 void LabelOrderChecker::AddRow(bool label, uint64_t line_number) {
   if (current_run_.row_count == 0 || current_run_.label != label) {
+    if (current_run_.row_count >= kMinRunRowCount) {
+      recent_runs_.push_back({current_run_, profile_.position()});
+    }
     current_run_ = {.label = label, .first_line_number = line_number};
   }
   ++current_run_.row_count;
   current_run_.last_line_number = line_number;
   ++row_counts_[label];
   if (current_run_.row_count > longest_runs_[label].row_count) longest_runs_[label] = current_run_;
+  profile_.AddRow(label);
+  while (!recent_runs_.empty() && IsRecovered(recent_runs_.front())) recent_runs_.pop_front();
+}
+
+bool LabelOrderChecker::IsRecovered(const EndedRun& ended) const {
+  return IsRunRecovered(ended.run.row_count, ended.end, profile_.position());
 }
 
 bool LabelOrderChecker::IsGroup(const Run& run, std::array<uint64_t, 2> row_counts) {
@@ -59,7 +68,17 @@ Status LabelOrderChecker::CheckShuffle(std::array<uint64_t, 2> file_row_counts) 
 
 std::optional<LabelOrderChecker::Run> LabelOrderChecker::FindGroup() const {
   for (const bool label : {true, false}) {
-    if (IsGroup(longest_runs_[label], row_counts_)) return longest_runs_[label];
+    const Run& longest_run = longest_runs_[label];
+    if (!IsGroup(longest_run, row_counts_)) continue;
+    if (row_counts_[label] > row_counts_[!label] ||
+        longest_run.row_count > profile_.DeriveLimits()[label]) {
+      return longest_run;
+    }
+    for (const EndedRun& recent : recent_runs_) {
+      if (recent.run.label != label || IsRecovered(recent)) continue;
+      if (IsGroup(recent.run, row_counts_)) return recent.run;
+    }
+    if (current_run_.label == label && IsGroup(current_run_, row_counts_)) return current_run_;
   }
   return std::nullopt;
 }

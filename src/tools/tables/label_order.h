@@ -3,9 +3,11 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <optional>
 
 #include "base/status.h"
+#include "tools/tables/label_run_limits.h"
 
 namespace neurocut::tools {
 
@@ -21,7 +23,8 @@ class LabelOrderChecker {
   };
 
   void AddRow(bool label, uint64_t line_number);
-  // Returns a run that a random order would not have, and that is long enough to matter.
+  // Returns a run that a random order would not have, and that is long enough to matter. A run
+  // of the rarer label is exempt if the rows' own drafted limit allows it and mixed rows follow it.
   std::optional<Run> FindGroup() const;
   // Fails if there is such a run.
   Status CheckOrder() const;
@@ -30,9 +33,17 @@ class LabelOrderChecker {
   Status CheckShuffle(std::array<uint64_t, 2> file_row_counts) const;
 
  private:
+  struct EndedRun {
+    Run run;
+    LabelPosition end;
+  };
+
+  bool IsRecovered(const EndedRun& ended) const;
   static bool IsGroup(const Run& run, std::array<uint64_t, 2> row_counts);
 
   Run current_run_;
+  std::deque<EndedRun> recent_runs_;  // The long runs, from the first that is not recovered.
+  LabelRunProfile profile_;
   // By label.
   std::array<Run, 2> longest_runs_;
   std::array<uint64_t, 2> row_counts_{};

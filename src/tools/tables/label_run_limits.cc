@@ -16,8 +16,18 @@ constexpr double kRareLabelRunLimit = 150;
 constexpr uint64_t kLongestRunMargin = 4;
 // A file is grouped by a label if this share of that label's rows is in runs beyond its limit.
 constexpr double kMinGroupedShare = 0.25;
+// journal/input-files.md has the measurements.
+constexpr uint64_t kMinRecoveryRowCount = 3000;
+constexpr uint64_t kRecoveryRowsPerRunRow = 10;
+constexpr uint64_t kMinRecoveryRunCount = 20;
 
 }  // namespace
+
+bool IsRunRecovered(uint64_t run_row_count, LabelPosition run_end, LabelPosition position) {
+  return position.row_count - run_end.row_count >=
+             std::max(kMinRecoveryRowCount, kRecoveryRowsPerRunRow * run_row_count) &&
+         position.run_count - run_end.run_count >= kMinRecoveryRunCount;
+}
 
 void LabelRunProfile::AddRow(bool label) {
   if (label != run_.label && run_.row_count != 0) {
@@ -25,6 +35,12 @@ void LabelRunProfile::AddRow(bool label) {
   }
   run_.AppendRows(label, 1);
   ++row_counts_[label];
+  ++position_.row_count;
+  if (run_.row_count == 1) ++position_.run_count;
+  if (run_.row_count >= longest_run_row_counts_[label]) {
+    longest_run_row_counts_[label] = run_.row_count;
+    longest_run_ends_[label] = position_;
+  }
 }
 
 model::LabelRunLimits LabelRunProfile::DeriveLimits() const {
@@ -35,12 +51,18 @@ model::LabelRunLimits LabelRunProfile::DeriveLimits() const {
     limits[label] = static_cast<uint64_t>(kRareLabelRunLimit * row_counts_[label] / rare_row_count);
     std::map<uint64_t, uint64_t> run_counts = run_counts_by_length_[label];
     if (label == run_.label) ++run_counts[run_.row_count];
+    const uint64_t longest_row_count = longest_run_row_counts_[label];
+    // One attack wave among mixed rows is no sign of grouping, whatever its share.
+    if (row_counts_[label] == rare_row_count &&
+        IsRunRecovered(longest_row_count, longest_run_ends_[label], position_)) {
+      --run_counts[longest_row_count];
+    }
     uint64_t grouped_row_count = 0;
     for (const auto& [length, run_count] : run_counts) {
       if (length > limits[label]) grouped_row_count += length * run_count;
     }
     if (grouped_row_count < kMinGroupedShare * row_counts_[label]) {
-      limits[label] = std::max(limits[label], kLongestRunMargin * run_counts.rbegin()->first);
+      limits[label] = std::max(limits[label], kLongestRunMargin * longest_row_count);
     }
   }
   return limits;

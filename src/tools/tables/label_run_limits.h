@@ -16,6 +16,16 @@ namespace neurocut::tools {
 
 class BlockingClient;
 
+// A position in a sequence of labels, as the counts of rows and of runs up to it.
+struct LabelPosition {
+  uint64_t row_count = 0;
+  uint64_t run_count = 0;
+};
+
+// Whether enough mixed rows follow a run of `run_row_count` rows, from `run_end` to `position`, for
+// the scores to recover from it.
+bool IsRunRecovered(uint64_t run_row_count, LabelPosition run_end, LabelPosition position);
+
 // Derives a model's limits from a file's labels. For n rows it holds O(sqrt(n)) entries.
 // Not thread-safe.
 class LabelRunProfile {
@@ -25,11 +35,15 @@ class LabelRunProfile {
   // The file passes these limits, unless it is grouped by label. There are no limits unless both
   // labels have occurred.
   model::LabelRunLimits DeriveLimits() const;
+  LabelPosition position() const { return position_; }
 
  private:
   model::LabelRun run_;
+  LabelPosition position_;
   // Indexed by label.
   std::array<uint64_t, 2> row_counts_{};
+  std::array<uint64_t, 2> longest_run_row_counts_{};
+  std::array<LabelPosition, 2> longest_run_ends_;
   std::array<std::map<uint64_t, uint64_t>, 2> run_counts_by_length_;  // Without run_.
 };
 
