@@ -102,7 +102,7 @@ A temporary patch disabled its two reactions. It had the baseline's load and see
 | Neither | 66,000, 70,000, 79,000 | 72,000 | 469 to 536 | 1,025 |
 
 The sizer thus costs half of the rate, and hardly shortens the longest gap. Without it the offered load is still not quite held.
-[step-traces.md](step-traces.md) has the rest.
+[step-sizing.md](step-sizing.md) has its replacement, and [step-traces.md](step-traces.md) the rest.
 
 ## Random faults
 
@@ -114,8 +114,21 @@ The sizer thus costs half of the rate, and hardly shortens the longest gap. With
 | `always` | 0 | 21; each ends its run, so its later safety checks are missing |
 
 - **10 never have all nodes healthy at once** within a minute: seeds 35, 57, 59, 72, 97, 156, 198, 236, 242 and 243. Steps commit, but servers keep lagging.
-- **6 miss the liveness bound** under partial faults: 22, 61, 76, 220, 233 and 281. The longest outage is 16 s, against 4.2 s. We did not find their causes.
-- 5 fail a precondition of the partial faults, which need a status from each group within 200 ms: 56, 60, 114, 171 and 213. In three such runs of the
-  first model, servers were stalled for that whole time. It is probably no lost checkpoint.
+- **6 miss the liveness bound** under partial faults: 22, 61, 76, 220, 233 and 281. See below.
+- 5 failed a precondition of the partial faults, which needed a status from each group within 200 ms: 56, 60, 114, 171 and 213. That was the harness's error. It now waits up to a second longer for stalled servers.
+
+### The missed liveness bound
+
+We first read the figures as outages of up to 16 s. They are the **time from the last scripted fault to the first failed probe** after the bound. The checker does not count a stall as a fault, but the cluster reacts to it as to one.
+The traces show this around each failed probe:
+
+| Seeds | Cause |
+|---|---|
+| 61, 76 | Commits go on. Stalls get servers removed from the view, among others the one that the scenario keeps healthy. The remaining members have cut links to a gateway, or stall too. |
+| 233, 281 | Stalls replace the coordinator, and a resignation replaces it again within a second or so. A successor with cut links removes the servers that it does not hear, and starts a recovery. |
+| 220 | No link is cut. Stalls replace the coordinator twice in 3 s and remove servers between, so one gateway's batch takes over 5 s. |
+| 22 | With 80 such servers, several are removed each second. One step with rows commits in about a second, and the probes' batches take over 5 s. |
+
+All come from removals and elections after stalls under 400 ms, which remain open. `KnownIssueStallsBesideBrokenLinksInterruptService` shows the first kind, in 3 of 36 seeds. In those, 5 to 12 probes of a minute failed.
 
 Any change of the protocol changes these seeds.

@@ -47,4 +47,4 @@ The medians are within 6%, and the runs of one program differ by up to 20%. No s
 ## Kept as it was
 
 The attempt of a rollback has no batches, but `AttemptSupervisor` applies the timeout of a divisible step to it. A slow one would
-be logged as "splitting a step of 0 batches" and reported to `StepSizer`. This comes from reading the code, and was not reproduced.
+be logged as "splitting a step of 0 batches" and reported to `StepSizer`. `SlowRollbackTest` later reproduced that, and such an attempt now has only the progress timeout.

@@ -1,0 +1,29 @@
+// Every host is as noisy as the worst hundredth of a large cluster (journal/noisy-hosts.md).
+#include "tests/simulation/known_issue.h"
+#include "tests/simulation/models.h"
+#include "tests/simulation/noisy_hosts.h"
+#include "tests/simulation/partial_faults.h"
+
+namespace neurocut::simulation {
+namespace {
+
+// A stall removes a server or replaces the coordinator, and what remains has broken links.
+TEST(LastingNoiseTest, KnownIssueStallsBesideBrokenLinksInterruptService) {
+  ExpectKnownViolation(14, [](uint64_t seed) {
+    Simulation run(seed, MakeDenseModel(/*layer_count=*/2, /*layer_size=*/6),
+                   {.partition_count = 2, .replica_count = 3, .gateway_count = 3});
+    run.clients.AddScorer(500ms);
+    run.ExpectProgress();
+    NoiseOptions options;
+    options.min_quantile = 0.99;
+    const NoisyHosts noise(run.scheduler, run.cluster, options, seed);
+    ExpectServiceUnderPartialFaults(run);
+    const std::string& failure = run.scheduler.failure();
+    const bool is_violated = failure.contains("no liveness");
+    EXPECT_TRUE(is_violated || failure.empty()) << failure;
+    return is_violated;
+  });
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
