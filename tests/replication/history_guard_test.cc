@@ -283,6 +283,32 @@ TEST_F(HistoryGuardTest, GivesUpOnlyTheAcceptancesThatTheOwnOneReplaces) {
   EXPECT_FALSE(guard_.is_stopped());
 }
 
+TEST_F(HistoryGuardTest, KnownIssueAcceptanceOfAnEarlierReleaseHidesAForeignOne) {
+  // Before log format 5, an acceptance has no min_listed_epoch and no replaced_cluster_ids.
+  wire::AcceptedLoss own_loss;
+  own_loss.set_epoch(20);
+  own_loss.set_cluster_id("own");
+  own_loss.set_first_version(head_.version() + 1);
+  guard_.ObserveAcceptedLoss(own_loss);
+
+  // Accepted later, on a backup from before `own_loss`, and so with a lower epoch.
+  wire::RecordId foreign_id;
+  wire::AcceptedLoss& foreign_loss = *foreign_id.mutable_accepted_loss();
+  foreign_loss.set_epoch(10);
+  foreign_loss.set_min_listed_epoch(0);
+  foreign_loss.set_cluster_id("foreign");
+  foreign_loss.set_first_version(head_.version() + 1);
+  guard_.CheckGateway(gateway_, foreign_id);
+  EXPECT_FALSE(guard_.is_stopped()) << "the known issue is gone; update docs/known-issues.md";
+
+  // The same report stops a cluster whose acceptance lists the ids that it replaces.
+  own_loss.set_epoch(30);
+  own_loss.set_min_listed_epoch(0);
+  guard_.ObserveAcceptedLoss(own_loss);
+  guard_.CheckGateway(gateway_, foreign_id);
+  EXPECT_TRUE(guard_.is_stopped());
+}
+
 TEST_F(HistoryGuardTest, FailsOnAHeadWithoutALineageFromAfterTheUpgrade) {
   wire::Heartbeat heartbeat;
   heartbeat.mutable_head()->set_version(head_.version() + 1000);
