@@ -18,5 +18,5 @@ Short overlaps, extracts and reordered windows have no anchor, and were still le
 `train_property_test.cc` counts each row through random edits, kills and rollbacks.
 
 **Failed attempt.** Anchors first held their offset in the part. The property test showed that the advice then took up to 7
-rows at the start of a window for new, so they now hold the offset in the file. [The
-manual](../docs/training-files.md#what-is-not-detected) lists the overlaps that remain undetected.
+rows at the start of a window for new, so they now hold the offset in the file. [Some
+overlaps](file-producer-ids.md#limits-that-no-design-removes) remained undetected, and [row-identity.md](row-identity.md) has replaced this design.

@@ -32,7 +32,7 @@ One seed each, with the load of the baseline below. The machines had 72 eviction
 
 | The worst servers' stalls, ms | Rows a second | Evictions a minute | Step, ms |
 |---|---|---|---|
-| 8 of 50 to 400, as in our script for local clusters | **8,200** | 54 | |
+| 8 of 50 to 400, as injected into local clusters | **8,200** | 54 | |
 | 3 of 50 to 400, 10 of 5 to 40 | 27,000 | 48 | 405 |
 | 4 of 20 to 200, 9 of 10 to 80 | 17,000 | 16 | 385 |
 | 2 of 50 to 400, 11 of 10 to 80 | 48,000 | 28 | 429 |
