@@ -83,11 +83,7 @@ void AddTuningOptions(CLI::App& app, runtime::Tuning& tuning) {
   add_setting("--pass-interval-share", tuning.scoring.pass_interval_share);
   add_setting("--max-router-count", tuning.steps.max_router_count);
   add_setting("--max-owner-count", tuning.steps.max_owner_count);
-  app.add_flag_callback(
-         "--shared-trainers",
-         [&tuning] { tuning.steps.trainer_mode = runtime::TrainerMode::kShared; },
-         "Every server scores and trains")
-      ->group("Tuning");
+  add_setting("--min-replica-count-for-scorers", tuning.steps.min_replica_count_for_scorers);
 }
 
 int RunProgram(int argc, char** argv) {

@@ -112,15 +112,6 @@ std::vector<uint32_t> NumberDomains(std::span<const NodeConfig> servers,
   return domains;
 }
 
-StatusOr<runtime::TrainerMode> ParseTrainerMode(std::string_view name) {
-  if (name == kDefaultTrainerMode) return runtime::TrainerMode::kAutomatic;
-  if (name == "shared") return runtime::TrainerMode::kShared;
-  if (name == "dedicated") return runtime::TrainerMode::kDedicated;
-  if (name == "overflow") return runtime::TrainerMode::kOverflow;
-  return MakeError(kInvalid,
-                   "trainer_mode is '{}'; expected automatic, shared, dedicated or overflow", name);
-}
-
 }  // namespace
 
 std::vector<uint16_t> NodeConfig::ListPorts() const {
@@ -209,7 +200,6 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
     return MakeError(kInvalid, "score_latency_target_ms is {}; expected 1 to {}",
                      config.score_latency_target_ms, kMaxScoreLatencyTargetMs);
   }
-  RETURN_IF_ERROR(ParseTrainerMode(config.trainer_mode).status());
   RETURN_IF_ERROR(ValidateCounts(config));
   RETURN_IF_ERROR(ValidatePartitions(config));
   std::set<std::string> names;
@@ -232,8 +222,7 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
 }
 
 runtime::Tuning BuildTuning(const ClusterConfig& config) {
-  return {.scoring = {.score_latency_target = config.score_latency_target_ms * 1ms},
-          .steps = {.trainer_mode = ParseTrainerMode(config.trainer_mode).value()}};
+  return {.scoring = {.score_latency_target = config.score_latency_target_ms * 1ms}};
 }
 
 runtime::Topology BuildTopology(const ClusterConfig& config) {
@@ -326,7 +315,6 @@ std::string GetLayoutId(const ClusterConfig& config) {
   uint64_t hash = HashBytes(ViewBytes(topology.failure_domains),
                             CombineHashes(topology.partition_count, topology.controller_count));
   hash = CombineHashes(hash, HashPlacement(config).value_or(0));
-  hash = HashBytes(config.trainer_mode, hash);
   for (const std::string& name : topology.names) hash = HashBytes(name, hash);
   return fmt::format("{}/layout-{:016x}", config.cluster_id, hash);
 }

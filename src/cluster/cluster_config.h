@@ -26,7 +26,6 @@ inline constexpr uint32_t kDefaultSnapshotIntervalMs = 3'600'000;
 inline constexpr uint32_t kDefaultScoreLatencyTargetMs =
     runtime::Tuning().scoring.score_latency_target / 1ms;
 inline constexpr uint32_t kMaxScoreLatencyTargetMs = 1000;
-inline constexpr const char* kDefaultTrainerMode = "automatic";
 
 struct NodeConfig {
   std::string name;
@@ -67,7 +66,6 @@ struct ClusterConfig {
   uint32_t snapshot_interval_ms = kDefaultSnapshotIntervalMs;
   uint32_t snapshot_budget_mb = 0;
   uint32_t score_latency_target_ms = kDefaultScoreLatencyTargetMs;
-  std::string trainer_mode = kDefaultTrainerMode;
   // Whether `neurocut up` may move a gateway whose http_port is taken.
   bool has_automatic_http_ports = false;
   // Indexed by NodeId: the servers, then controllers and gateways.
@@ -115,8 +113,7 @@ size_t ChooseThreadCount(const ClusterConfig& config, const NodeConfig& node,
 std::vector<transport::Address> ListNodeAddresses(const ClusterConfig& config);
 std::vector<transport::Address> ListEtcdAddresses(const ClusterConfig& config);
 transport::ReplacementCounts ListReplacementCounts(const ClusterConfig& config);
-// The cluster id and a hash of the topology and the trainer mode. Nodes can work together only if
-// it is equal.
+// The cluster id and a hash of the topology. Nodes can work together only if it is equal.
 std::string GetLayoutId(const ClusterConfig& config);
 
 }  // namespace neurocut::cluster

@@ -144,7 +144,8 @@ StatusOr<ClusterConfig> ParseClusterFile(std::string_view text) {
   ReadOptionalKey(reader, "snapshot_interval_ms", config.snapshot_interval_ms);
   ReadOptionalKey(reader, "snapshot_budget_mb", config.snapshot_budget_mb);
   ReadOptionalKey(reader, "score_latency_target_ms", config.score_latency_target_ms);
-  ReadOptionalKey(reader, "trainer_mode", config.trainer_mode);
+  // Releases d6211c7 and e6a0ecc wrote this key into every cluster file. It has no effect.
+  std::ignore = reader.ReadString("trainer_mode");
   ReadOptionalKey(reader, "automatic_http_ports", config.has_automatic_http_ports);
   reader.RequireKey("nodes");
   config.nodes.resize(reader.CountTables("nodes"));
@@ -177,7 +178,6 @@ StatusOr<std::string> FormatClusterFile(const ClusterConfig& config) {
                     {"snapshot_interval_ms", config.snapshot_interval_ms},
                     {"snapshot_budget_mb", config.snapshot_budget_mb},
                     {"score_latency_target_ms", config.score_latency_target_ms},
-                    {"trainer_mode", config.trainer_mode},
                     {"nodes", std::move(nodes)}};
   if (config.is_secure()) table.insert("credentials", config.credentials_path);
   if (config.has_automatic_http_ports) table.insert("automatic_http_ports", true);

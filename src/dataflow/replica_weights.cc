@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace neurocut::dataflow {
 namespace {
@@ -10,6 +11,10 @@ namespace {
 constexpr double kMaxCostRatio = 3;
 constexpr double kSmoothingFactor = 0.15;
 constexpr double kUnitWeight = 64;
+
+int GetWeight(std::string_view weights, NodeId server) {
+  return server.value() < weights.size() ? static_cast<uint8_t>(weights[server.value()]) : 0;
+}
 
 }  // namespace
 
@@ -32,10 +37,9 @@ void ReplicaWeights::ObserveStep(const std::map<NodeId, Duration>& pass_duration
   }
 }
 
-std::string ReplicaWeights::EncodeWeights(const runtime::ServerSet& view, bool uses_scorers) const {
+std::string ReplicaWeights::EncodeWeights(const runtime::ServerSet& trainers) const {
   std::string weights(costs_.size(), '\0');
-  for (const NodeId server : view.ListServers()) {
-    if (!uses_scorers && !roles_.IsTrainer(server)) continue;
+  for (const NodeId server : trainers.ListServers()) {
     weights[server.value()] = static_cast<char>(std::lround(kUnitWeight / costs_[server.value()]));
   }
   return weights;
@@ -43,16 +47,27 @@ std::string ReplicaWeights::EncodeWeights(const runtime::ServerSet& view, bool u
 
 std::optional<NodeId> AssignReplica(std::span<const NodeId> replicas, std::string_view weights,
                                     double position) {
-  const auto get_weight = [weights](NodeId server) {
-    return server.value() < weights.size() ? static_cast<uint8_t>(weights[server.value()]) : 0;
-  };
   int total_weight = 0;
-  for (const NodeId server : replicas) total_weight += get_weight(server);
+  for (const NodeId server : replicas) total_weight += GetWeight(weights, server);
   for (int end = 0; const NodeId server : replicas) {
-    end += get_weight(server);
+    end += GetWeight(weights, server);
     if (position * total_weight < end) return server;
   }
   return std::nullopt;
+}
+
+Route PreferWeightedNodes(Route route, std::string_view weights) {
+  const auto has_weight = [weights](NodeId server) { return GetWeight(weights, server) != 0; };
+  const auto nearest_node = std::ranges::find_if(route.nodes, has_weight);
+  if (nearest_node == route.nodes.end()) return route;
+  if (std::cmp_greater_equal(nearest_node - route.nodes.begin(), route.linked_count)) {
+    std::rotate(route.nodes.begin(), nearest_node, nearest_node + 1);
+  }
+  const std::span linked_nodes = std::span(route.nodes).first(route.linked_count);
+  route.preferred_count =
+      linked_nodes.size() - std::ranges::stable_partition(linked_nodes, has_weight).size();
+  route.active_count = route.preferred_count;
+  return route;
 }
 
 }  // namespace neurocut::dataflow

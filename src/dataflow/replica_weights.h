@@ -20,18 +20,17 @@ namespace neurocut::dataflow {
 // The coordinator's estimate of each server's speed, relative to its group.
 class ReplicaWeights {
  public:
-  // The arguments must outlive this object.
-  ReplicaWeights(const runtime::Topology& topology, const RoleAssignment& roles)
-      : topology_(topology), roles_(roles), costs_(topology.server_count(), 1) {}
+  // `topology` must outlive this object.
+  explicit ReplicaWeights(const runtime::Topology& topology)
+      : topology_(topology), costs_(topology.server_count(), 1) {}
 
   // `pass_durations` has each server's mean time for one pass of a step, if it had any.
   void ObserveStep(const std::map<NodeId, Duration>& pass_durations);
-  // One byte for each server. It is 0 outside `view`, and for a scorer unless `uses_scorers`.
-  std::string EncodeWeights(const runtime::ServerSet& view, bool uses_scorers) const;
+  // One byte for each server. It is 0 outside `trainers`.
+  std::string EncodeWeights(const runtime::ServerSet& trainers) const;
 
  private:
   const runtime::Topology& topology_;
-  const RoleAssignment& roles_;
   std::vector<double> costs_;  // By server.
 };
 
@@ -39,5 +38,9 @@ class ReplicaWeights {
 // part of that interval in proportion to its weight. Absent if no replica has a weight.
 std::optional<NodeId> AssignReplica(std::span<const NodeId> replicas, std::string_view weights,
                                     double position);
+
+// `route` with only the nodes that have a weight as its preferred ones. It prefers a node without
+// an open link only if no linked node has a weight.
+Route PreferWeightedNodes(Route route, std::string_view weights);
 
 }  // namespace neurocut::dataflow

@@ -19,18 +19,17 @@ double GetIntervalMiddle(size_t index, size_t count) {
 }
 
 // A small cluster usually shares one machine, where idle trainers' cores would be wasted.
-bool IsLargeCluster(const runtime::Topology& topology) {
-  return topology.partition_count > 16 || topology.server_count() >= 5 * topology.partition_count;
+bool IsLargeCluster(const runtime::Topology& topology, const runtime::Tuning& tuning) {
+  return topology.partition_count > 16 ||
+         topology.server_count() >=
+             tuning.steps.min_replica_count_for_scorers * topology.partition_count;
 }
 
 }  // namespace
 
 RoleAssignment::RoleAssignment(const runtime::Topology& topology, const runtime::Tuning& tuning)
     : topology_(topology),
-      has_dedicated_trainers_(tuning.steps.trainer_mode == runtime::TrainerMode::kAutomatic
-                                  ? IsLargeCluster(topology)
-                                  : tuning.steps.trainer_mode != runtime::TrainerMode::kShared),
-      may_train_on_scorers_(tuning.steps.trainer_mode == runtime::TrainerMode::kOverflow),
+      has_dedicated_trainers_(IsLargeCluster(topology, tuning)),
       positions_(topology.server_count()) {
   for (PartitionId partition; partition.value() < topology.partition_count;
        partition = partition.GetNext()) {
@@ -89,7 +88,7 @@ Route RoleAssignment::GetRoute(NodeId router, PartitionId partition) const {
       return std::abs(GetIntervalMiddle(index, route.preferred_count) - GetPosition(router));
     });
     const size_t count = count_needed_nodes(kTrainersPerRouter, training_routers_.size());
-    return {nodes, count, count, may_train_on_scorers_ ? nodes.size() : count};
+    return {nodes, count, count, count};
   }
   if (scorer_count != 0) route.preferred_count = scorer_count;
   for (const std::span part : {std::span(nodes).first(route.preferred_count),

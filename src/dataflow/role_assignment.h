@@ -18,8 +18,9 @@ struct Route {
   size_t linked_count = 0;
 };
 
-// Which servers score, train and route training passes. It follows from the topology alone, so no
-// message carries it. It only steers work: any server that holds a state can evaluate it.
+// Which servers score, and which may train and route training passes and so have the links for it.
+// It follows from the topology alone, so no message carries it. training::TrainerSelector chooses
+// among the trainers. It only steers work: any server that holds a state can evaluate it.
 class RoleAssignment {
  public:
   // `topology` must outlive this object.
@@ -48,7 +49,6 @@ class RoleAssignment {
 
   const runtime::Topology& topology_;
   bool has_dedicated_trainers_;
-  bool may_train_on_scorers_;
   std::vector<double> positions_;  // By server.
   std::vector<NodeId> training_routers_;
 };

@@ -1,5 +1,6 @@
 #include "dataflow/router.h"
 
+#include "dataflow/replica_weights.h"
 #include "dataflow/routed_pass.h"
 
 namespace neurocut::dataflow {
@@ -21,10 +22,17 @@ Router::Router(FailureDetector& detector, const plan::StageGraph& graph,
       hedge_policies_(graph.stage_count()),
       next_pass_id_(detector.DrawRandomBits() >> 1) {
   for (uint32_t partition = 0; partition < detector.topology().partition_count; ++partition) {
-    routes_.push_back(roles.GetRoute(detector.self(), PartitionId(partition)));
+    default_routes_.push_back(roles.GetRoute(detector.self(), PartitionId(partition)));
   }
+  routes_ = default_routes_;
   for (auto& policies : hedge_policies_) {
     policies[wire::BULK_SCORING].set_live_policy(policies[wire::LIVE_SCORING]);
+  }
+}
+
+void Router::SetServerWeights(std::string_view weights) {
+  for (size_t partition = 0; partition < routes_.size(); ++partition) {
+    routes_[partition] = PreferWeightedNodes(default_routes_[partition], weights);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <string_view>
 #include <vector>
 
 #include "dataflow/hedged_call.h"
@@ -26,6 +27,8 @@ class Router {
     selector_.set_view(view);
     bulk_selector_.set_view(view);
   }
+  // For training passes; see PreferWeightedNodes. Running passes use the new routes too.
+  void SetServerWeights(std::string_view weights);
   HedgeBudget& hedge_budget() { return hedge_budget_; }
 
   void HandleReply(NodeId server, const wire::StageReply& reply);
@@ -37,7 +40,8 @@ class Router {
 
   FailureDetector& detector_;
   const plan::StageGraph& graph_;
-  std::vector<Route> routes_;  // By partition.
+  std::vector<Route> default_routes_;  // By partition.
+  std::vector<Route> routes_;          // Those in use.
   ReplicaSelector selector_;
   ReplicaSelector bulk_selector_;  // Bulk requests wait for others, and delay those little.
   HedgeBudget hedge_budget_;

@@ -46,9 +46,8 @@ class ClusterFileWatcher::State {
   void ReloadFile() {
     StatusOr<cluster::ClusterConfig> config = cluster::ReadClusterFile(path_);
     if (config.ok() && cluster::GetLayoutId(*config) != cluster::GetLayoutId(config_)) {
-      config = MakeError(
-          StatusCode::kInvalidArgument,
-          "its cluster_id, nodes, zones or trainer_mode differ; only addresses can be reloaded");
+      config = MakeError(StatusCode::kInvalidArgument,
+                         "its cluster_id, nodes or zones differ; only addresses can be reloaded");
     }
     if (!config.ok()) {
       return loop_.Log(runtime::Severity::kWarning,

@@ -20,13 +20,10 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
   NEUROCUT_CHECK(!attempt_ && !parts_.committer.is_committing());
   NEUROCUT_CHECK(plan.base.state() == parts_.replicas.state());
   parts_.replicas.AdmitServers();
-  // Training beside scoring lengthens the tail, so scorers train only when the trainers need it.
-  const bool uses_scorers =
-      parts_.environment.tuning().steps.trainer_mode == runtime::TrainerMode::kOverflow &&
-      parts_.sizer.IsLargeStep(SumSizes(plan.batches));
   plan.id = parts_.committer.AllocateAttemptId();
   plan.view = parts_.replicas.view();
-  plan.server_weights = weights_.EncodeWeights(plan.view, uses_scorers);
+  const runtime::ServerSet trainers = trainer_selector_.SelectTrainers(plan.view);
+  plan.server_weights = weights_.EncodeWeights(trainers);
   plan.timeout_scale = timeout_scale_;
   plan.last_commit_time = parts_.committer.last_commit_time();
   plan.broken_link_times = broken_link_times_;
@@ -34,7 +31,7 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
                      std::ranges::none_of(plan.batches, &LoggedBatch::max_step_rows);
   plan.routers = parts_.roles.training_routers();
   std::erase_if(plan.routers, [&](NodeId router) {
-    return !plan.view.Contains(router) || parts_.environment.IsUnresponsive(router);
+    return !trainers.Contains(router) || parts_.environment.IsUnresponsive(router);
   });
   if (plan.routers.empty()) plan.routers = plan.view.ListServers();
   for (const NodeId router : plan.routers) {
@@ -78,7 +75,7 @@ TimePoint AttemptRunner::Advance() {
       std::exchange(handled_view_change_count_, count) != count) {
     attempt_->RetainServers(parts_.replicas.GetNextView());
   }
-  return deadline;
+  return std::min(deadline, trainer_selector_.SendProbes());
 }
 
 void AttemptRunner::ExcludeFailedServers(const AttemptFailure& failure) {
@@ -94,7 +91,12 @@ void AttemptRunner::ObserveFailedAttempt() {
 }
 
 void AttemptRunner::ObservePreparedStep() {
-  weights_.ObserveStep(attempt().preparation().CollectPassDurations());
+  std::map<NodeId, Duration> durations = attempt().preparation().CollectPassDurations();
+  weights_.ObserveStep(durations);
+  for (auto& [server, duration] : durations) {
+    duration *= attempt().passes().backward_counts()[server.value()];
+  }
+  trainer_selector_.ObserveStep(durations);
   failed_attempt_count_ = 0;
   timeout_scale_ = std::max(1U, timeout_scale_ / 2);
 }

@@ -9,6 +9,7 @@
 #include "training/attempt_driver.h"
 #include "training/committer.h"
 #include "training/failure_classifier.h"
+#include "training/trainer_selector.h"
 
 namespace neurocut::training {
 
@@ -21,7 +22,6 @@ class AttemptRunner {
     dataflow::FailureDetector& environment;
     const model::ModelSettings& settings;
     const dataflow::RoleAssignment& roles;
-    const StepSizer& sizer;
     const BatchQueue& batches;
     ReplicaTracker& replicas;
     FailureClassifier& failure_classifier;
@@ -30,8 +30,9 @@ class AttemptRunner {
 
   explicit AttemptRunner(Parts parts)
       : parts_(parts),
-        weights_(parts.environment.topology(), parts.roles),
-        delays_(parts.environment.topology().node_count()) {}
+        weights_(parts.environment.topology()),
+        delays_(parts.environment.topology().node_count()),
+        trainer_selector_(parts.environment, parts.roles, delays_) {}
 
   bool has_attempt() const { return attempt_.has_value(); }
   // Requires has_attempt().
@@ -52,6 +53,9 @@ class AttemptRunner {
   void HandleMessage(NodeId sender, const wire::Envelope& message);
   void HandleLinkFailure(NodeId peer);
   void HandleProgress(NodeId server, const wire::AttemptProgress& progress);
+  void HandleProbeReply(NodeId server, const wire::ProcessProbeReply& reply) {
+    trainer_selector_.HandleProbeReply(server, reply);
+  }
   void ObserveCommitEnd();
   // Requires has_attempt(). Afterwards, the attempt has only servers of the next view or has
   // failed.
@@ -70,6 +74,7 @@ class AttemptRunner {
   const Parts parts_;
   dataflow::ReplicaWeights weights_;
   StepDelays delays_;
+  TrainerSelector trainer_selector_;
   std::optional<AttemptDriver> attempt_;  // Its base is the state of the view.
   std::set<NodeId> full_history_servers_;
   std::map<NodeId, TimePoint> broken_link_times_;  // See AttemptPlan.

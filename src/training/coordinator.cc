@@ -38,8 +38,8 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
       reporter_(environment, replicas_, checkpoints_, recovery_, peers, reports_, log),
       committer_({environment, log, election, peers, sizer_, replicas_, checkpoints_, queue_,
                   admin_, reporter_, settings.initial_version}),
-      attempts_({environment, settings, roles_, sizer_, queue_, replicas_, failure_classifier_,
-                 committer_}),
+      attempts_(
+          {environment, settings, roles_, queue_, replicas_, failure_classifier_, committer_}),
       step_(environment, log, queue_, attempts_),
       attempt_supervisor_(
           {environment, replicas_, queue_, sizer_, failure_classifier_, attempts_, step_}) {
@@ -67,6 +67,7 @@ void Coordinator::HandleMessage(NodeId sender, wire::Envelope& message) {
     AdvanceReports();
   } else if (message.has_process_probe_reply()) {
     report_queries_.HandleProbeReply(sender, message.process_probe_reply());
+    attempts_.HandleProbeReply(sender, message.process_probe_reply());
   } else if (message.has_admin_query()) {
     if (head != nullptr) admin_.requests().Submit(sender, message.admin_query(), head_version);
   } else if (message.has_scrub_query()) {

@@ -35,11 +35,6 @@ uint64_t StepSizer::GetMaxWaitingSize() const {
   return capacity_ * std::max(1.0, step_count - 1);
 }
 
-bool StepSizer::IsLargeStep(uint64_t size) const {
-  return size >
-         std::max<uint64_t>(size_limit_ / 2, environment_.tuning().steps.max_training_pass_size);
-}
-
 Duration StepSizer::GetStepInterval() const {
   return std::clamp(std::max(environment_.topology().server_count() * kIntervalPerServer,
                              static_cast<int64_t>(last_unlimited_size_) * kIntervalPerRow),

@@ -21,8 +21,6 @@ class StepSizer {
     return next_size_ != 0 ? std::min(next_size_, size_limit_) : size_limit_;
   }
   uint64_t GetMaxWaitingSize() const;
-  // Whether a step has several passes, and over half of the size that fits the target duration.
-  bool IsLargeStep(uint64_t size) const;
   // The least time from the start of one step to the start of the next.
   Duration GetStepInterval() const;
   // An attempt that takes longer endangers freshness, and is retried with fewer batches.

@@ -83,6 +83,7 @@ void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& re
   base_ = std::move(*request.mutable_base());
   is_replay_ = request.is_replay();
   server_weights_ = request.server_weights();
+  router_.SetServerWeights(server_weights_);
   last_commit_time_ = now - request.version_age_ms() * 1ms;
   log_route_ = roles_.GetLogRoute(environment_.self(), coordinator);
   router_.selector().set_view(runtime::ServerSet(base_.view()));

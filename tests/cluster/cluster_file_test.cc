@@ -36,13 +36,17 @@ TEST(ClusterFileTest, FormatIsTheInverseOfParse) {
   config.nodes[0].zone = "quote \" backslash \\ line\nfeed é";
   config.checkpoint_interval_ms = 250;
   config.score_latency_target_ms = 20;
-  const std::string layout_id = GetLayoutId(config);
-  config.trainer_mode = "dedicated";
-  EXPECT_NE(GetLayoutId(config), layout_id);
   EXPECT_EQ(BuildTuning(config).scoring.score_latency_target, 20ms);
-  EXPECT_EQ(BuildTuning(config).steps.trainer_mode, runtime::TrainerMode::kDedicated);
   config.has_automatic_http_ports = true;
   EXPECT_EQ(ParseClusterFile(FormatClusterFile(config).value()).value(), config);
+}
+
+TEST(ClusterFileTest, TrainerModeOfEarlierReleasesHasNoEffect) {
+  for (const std::string mode : {"automatic", "shared", "dedicated", "overflow"}) {
+    EXPECT_EQ(
+        ParseClusterFile("trainer_mode = \"" + mode + "\"\n" + std::string(kClusterFile)).value(),
+        ParseClusterFile(kClusterFile).value());
+  }
 }
 
 TEST(ClusterFileTest, ErrorsNameTheCause) {
@@ -53,7 +57,6 @@ TEST(ClusterFileTest, ErrorsNameTheCause) {
            {"replicas = 3", "replicas = 2", "partitions (1) times replicas (2)"},
            {"replicas = 3", "replicas = -3", "line 6: replicas is -3; expected 0 to"},
            {"nodes = [", "score_latency_target_ms = 0\nnodes = [", "is 0; expected 1 to 1000"},
-           {"nodes = [", "trainer_mode = \"all\"\nnodes = [", "trainer_mode is 'all'"},
            {"threads", "treads", "line 8: unknown key nodes[0].treads"},
            {"host = \"c\", ", "", "nodes[5].host is missing"},
            {"\"east\"", "1", "line 8: nodes[0].zone must be a string"},

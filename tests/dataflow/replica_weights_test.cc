@@ -44,13 +44,11 @@ TEST(ReplicaWeightsTest, AssignsNoReplicaWithoutWeights) {
 
 TEST(ReplicaWeightsTest, FollowsSpeedButNotOneStall) {
   const runtime::Topology topology{runtime::ReplicaGroups(1, 4)};
-  const RoleAssignment roles(topology,
-                             {.steps = {.trainer_mode = runtime::TrainerMode::kDedicated}});
-  runtime::ServerSet view;
-  for (uint32_t server = 1; server < 4; ++server) view.Insert(NodeId(server));
-  ReplicaWeights weights(topology, roles);
-  const auto get_weight = [&](uint32_t server, bool uses_scorers = false) -> double {
-    return static_cast<uint8_t>(weights.EncodeWeights(view, uses_scorers)[server]);
+  runtime::ServerSet trainers;
+  for (uint32_t server = 1; server < 4; ++server) trainers.Insert(NodeId(server));
+  ReplicaWeights weights(topology);
+  const auto get_weight = [&](uint32_t server) -> double {
+    return static_cast<uint8_t>(weights.EncodeWeights(trainers)[server]);
   };
 
   weights.ObserveStep({{NodeId(2), 1ms}, {NodeId(3), 2s}});
@@ -58,9 +56,26 @@ TEST(ReplicaWeightsTest, FollowsSpeedButNotOneStall) {
   for (int step = 0; step < 40; ++step) weights.ObserveStep({{NodeId(2), 1ms}, {NodeId(3), 2ms}});
   EXPECT_NEAR(get_weight(2) / get_weight(3), 2, 0.05);
 
-  EXPECT_EQ(get_weight(1), 0);
-  EXPECT_GT(get_weight(1, /*uses_scorers=*/true), 0);
-  EXPECT_EQ(get_weight(0, /*uses_scorers=*/true), 0);
+  EXPECT_GT(get_weight(1), 0);
+  EXPECT_EQ(get_weight(0), 0);
+}
+
+TEST(ReplicaWeightsTest, RoutePrefersWeightedNodesWithOpenLinks) {
+  const Route route{{NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)}, 3, 3, 3};
+  const auto list_preferred_nodes = [&](std::initializer_list<char> weights) {
+    const Route result = PreferWeightedNodes(route, std::string(weights));
+    EXPECT_TRUE(std::ranges::is_permutation(result.nodes, route.nodes));
+    EXPECT_EQ(result.active_count, result.preferred_count);
+    std::vector<uint32_t> nodes;
+    for (const NodeId node : std::span(result.nodes).first(result.preferred_count)) {
+      nodes.push_back(node.value());
+    }
+    return nodes;
+  };
+  EXPECT_EQ(list_preferred_nodes({1, 1, 1, 1, 1}), (std::vector{0U, 1U, 2U}));
+  EXPECT_EQ(list_preferred_nodes({0, 1, 1, 1, 1}), (std::vector{1U, 2U}));
+  EXPECT_EQ(list_preferred_nodes({0, 0, 0, 1, 1}), (std::vector{3U}));
+  EXPECT_EQ(list_preferred_nodes({}), (std::vector{0U, 1U, 2U}));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 #include <gmock/gmock.h>
 
+#include <array>
 #include <set>
 
 #include "base/random.h"
@@ -25,7 +26,7 @@ void ForEachCluster(
     topology.controller_count = 1 + 2 * random.DrawBelow(3);
     topology.gateway_count = 1 + random.DrawBelow(16);
     Tuning tuning;
-    tuning.steps.trainer_mode = static_cast<runtime::TrainerMode>(random.DrawBelow(3));
+    tuning.steps.min_replica_count_for_scorers = std::array{5, 100, 1}[random.DrawBelow(3)];
     tuning.steps.max_router_count = 1 + random.DrawBelow(64);
     check(topology, tuning, RoleAssignment(topology, tuning));
   }

@@ -21,12 +21,12 @@ void RunSeed(uint64_t seed, const ClusterOptions& options,
 }
 
 // With AddHeavyTrainingLoad, steps take about 400 ms.
-ClusterOptions MakeLongStepOptions(runtime::TrainerMode trainer_mode) {
+ClusterOptions MakeLongStepOptions(runtime::StepTuning step_tuning = {}) {
   return {.partition_count = 4,
           .replica_count = 6,
           .slice_duration = 22ms,
           .links = {.min_delay = 500us, .max_delay = 3ms},
-          .tuning = {.steps = {.trainer_mode = trainer_mode}}};
+          .tuning = {.steps = step_tuning}};
 }
 
 void AddHeavyTrainingLoad(Simulation& run) {
@@ -40,13 +40,14 @@ void AddHeavyTrainingLoad(Simulation& run) {
 }
 
 // Fixed, so inverted: journal/bug-overflow-mode-commit-gap.md
-TEST(OverflowModeTest, CommitsEverySecondUnderHeavyTraining) {
+TEST(SharedServersTest, CommitsEverySecondUnderHeavyTraining) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
-    RunSeed(seed, MakeLongStepOptions(runtime::TrainerMode::kOverflow), [seed](Simulation& run) {
-      AddHeavyTrainingLoad(run);
-      run.scheduler.RunFor(8s);
-      EXPECT_LT(ToSeconds(run.history.TakeMaxCommitGap()), 1) << "seed " << seed;
-    });
+    RunSeed(seed, MakeLongStepOptions({.min_replica_count_for_scorers = 100}),
+            [seed](Simulation& run) {
+              AddHeavyTrainingLoad(run);
+              run.scheduler.RunFor(8s);
+              EXPECT_LT(ToSeconds(run.history.TakeMaxCommitGap()), 1) << "seed " << seed;
+            });
   }
 }
 
@@ -122,7 +123,7 @@ uint64_t CountRefusalsAfterHalfPowerLoss(uint64_t seed) {
     run.scheduler.RunFor(5s);
     refused_score_count = run.clients.counters().refused_score_count;
   };
-  RunSeed(seed, MakeLongStepOptions(runtime::TrainerMode::kAutomatic), run_scenario);
+  RunSeed(seed, MakeLongStepOptions(), run_scenario);
   return refused_score_count;
 }
 

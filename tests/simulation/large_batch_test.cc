@@ -75,8 +75,6 @@ class LargeBatchTest : public testing::TestWithParam<std::pair<uint32_t, uint32_
 
 TEST_P(LargeBatchTest, EveryTrainerComputesPartOfBatch) {
   const auto scenario = [](Simulation& run) {
-    const bool uses_scorers =
-        run.cluster.tuning().steps.trainer_mode == runtime::TrainerMode::kOverflow;
     std::set<NodeId> trainers;
     uint32_t max_pass_row_count = 0;
     run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
@@ -94,14 +92,14 @@ TEST_P(LargeBatchTest, EveryTrainerComputesPartOfBatch) {
     const dataflow::RoleAssignment roles(run.cluster.topology(), run.cluster.tuning());
     for (NodeId server; server.value() < run.cluster.topology().server_count();
          server = server.GetNext()) {
-      EXPECT_EQ(trainers.contains(server), uses_scorers || roles.IsTrainer(server))
-          << server.value();
+      EXPECT_EQ(trainers.contains(server), roles.IsTrainer(server)) << server.value();
     }
     EXPECT_LE(max_pass_row_count, 512);
     EXPECT_GE(max_pass_row_count, 256);
   };
   RunAndReplay(scenario);
-  RunAndReplay(scenario, {.steps = {.trainer_mode = runtime::TrainerMode::kOverflow}});
+  // Every server trains, with as many routers as the largest shape has by default.
+  RunAndReplay(scenario, {.steps = {.min_replica_count_for_scorers = 100, .max_router_count = 21}});
 }
 
 TEST_P(LargeBatchTest, RowOverWorkLimitRejectsWholeBatch) {

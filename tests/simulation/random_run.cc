@@ -62,7 +62,6 @@ void DrawPlacement(size_t layer_count, Random& random, ClusterOptions& options) 
 
 // Small limits make the workload's small batches take the paths of large ones.
 void DrawTuning(Scheduler& source, runtime::Tuning& tuning) {
-  using enum runtime::TrainerMode;
   tuning.passes.standard_row_work = source.DrawElement(std::array{20'000, 20'000, 50});
   tuning.scoring.max_scoring_pass_size = source.DrawElement(std::array{160, 16, 2});
   tuning.steps.max_training_pass_size = source.DrawElement(std::array{512, 128, 32});
@@ -70,8 +69,7 @@ void DrawTuning(Scheduler& source, runtime::Tuning& tuning) {
   tuning.passes.live_hedge_factor = source.DrawElement(std::array{1.25, 0.5});
   tuning.passes.background_hedge_factor = source.DrawElement(std::array{2.5, 0.5});
   tuning.ping_delay = source.DrawDuration(5ms, 60ms);
-  tuning.steps.trainer_mode =
-      source.DrawElement(std::array{kAutomatic, kShared, kDedicated, kOverflow});
+  tuning.steps.min_replica_count_for_scorers = source.DrawElement(std::array{5, 100, 1, 1});
   tuning.steps.max_router_count = source.DrawElement(std::array{64, 2});
   tuning.steps.max_owner_count = source.DrawElement(std::array{10, 2, 1});
   tuning.steps.max_passes_per_router = source.DrawElement(std::array{4, 1});

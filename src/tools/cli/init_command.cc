@@ -27,7 +27,6 @@ struct InitOptions {
   uint32_t snapshot_interval_ms = cluster::kDefaultSnapshotIntervalMs;
   uint32_t snapshot_budget_mb = 0;
   uint32_t score_latency_target_ms = cluster::kDefaultScoreLatencyTargetMs;
-  std::string trainer_mode = cluster::kDefaultTrainerMode;
 };
 
 struct ReplaceOptions {
@@ -116,7 +115,6 @@ Status RunInit(InitOptions options) {
   placement.config.snapshot_interval_ms = options.snapshot_interval_ms;
   placement.config.snapshot_budget_mb = options.snapshot_budget_mb;
   placement.config.score_latency_target_ms = options.score_latency_target_ms;
-  placement.config.trainer_mode = options.trainer_mode;
   RETURN_IF_ERROR(cluster::WriteDeployment(placement.config, options.model, *network,
                                            options.output_directory));
   PrintPlacement(model, placement, options.output_directory);
@@ -185,10 +183,6 @@ void AddInitCommand(CLI::App& app) {
   command
       .add_option("--score-latency-target-ms", options->score_latency_target_ms,
                   "In an overload, scores that would take longer are refused")
-      ->capture_default_str();
-  command
-      .add_option("--trainer-mode", options->trainer_mode,
-                  "Whether servers that train also score: shared, dedicated or automatic")
       ->capture_default_str();
   SetCommandAction(command, [options] { return RunInit(*options); });
 }

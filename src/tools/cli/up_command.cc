@@ -49,9 +49,6 @@ void AddUpCommand(CLI::App& app) {
   add_count("--score-latency-target-ms", cluster.score_latency_target_ms,
             cluster::kMaxScoreLatencyTargetMs,
             "In an overload, scores that would take longer are refused (default: 50)");
-  command.add_option(
-      "--trainer-mode", cluster.trainer_mode,
-      "Whether servers that train also score: shared, dedicated or automatic (default)");
   command
       .add_option("--start-timeout", options->start_timeout_seconds,
                   "Seconds after which a cluster that is not ready is stopped")

@@ -93,7 +93,6 @@ Status ApplySettings(const LocalClusterOptions& options, LocalCluster& cluster) 
   config.snapshot_budget_mb = options.snapshot_budget_mb.value_or(config.snapshot_budget_mb);
   config.score_latency_target_ms =
       options.score_latency_target_ms.value_or(config.score_latency_target_ms);
-  config.trainer_mode = options.trainer_mode.value_or(config.trainer_mode);
   const bool sets_http_ports = options.http_port || cluster.is_new;
   uint32_t http_port = options.http_port.value_or(cluster::kDefaultHttpPort);
   if (sets_http_ports) config.has_automatic_http_ports = http_port == 0;

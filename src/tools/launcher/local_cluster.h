@@ -34,7 +34,6 @@ struct LocalClusterOptions {
   std::optional<uint32_t> snapshot_interval_ms;
   std::optional<uint32_t> snapshot_budget_mb;
   std::optional<uint32_t> score_latency_target_ms;
-  std::optional<std::string> trainer_mode;
   // See HistoryOptions.
   std::string accepted_cluster_id;
   std::string kept_cluster_id;
