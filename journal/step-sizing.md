@@ -27,3 +27,31 @@ Property tests with random costs found the first four.
 | One smaller step is enough | A stall in it looks fixed: steps grew by up to 44%. Two are required now. If three steps in four stall, that still happens, and a step without a stall may then take 600 ms until the history has turned over. |
 | The window may include the attempt that overflows it | One attempt of 3.7 s then set the limit for seven more steps. |
 | The traces' waits for single nodes can be subtracted | Not built. A partition with more work than its peers is such a wait, and grows with the rows. |
+
+## Measurements
+
+The simulated baseline of [noisy-hosts.md](noisy-hosts.md), seeds 1 to 3. The load is open, so acknowledgements are late whenever the rate is under the offered 80,000.
+
+| Noisy hosts | Rows a second | Step, ms | Longest commit gap, ms | Acknowledgement p99, s | Score p99, ms | Misses, % |
+|---|---|---|---|---|---|---|
+| Before | 28,000, 35,000, 44,000 | 447 | 934 | 14.8, 14.2, 13.9 | 67 | 2.9, 5.9, 6.1 |
+| Fastest attempts, chosen | 54,000, 75,000, 75,000 | 543 | 707 | 10.1, 2.6, 1.5 | 64 | 6.8, 11.2, 5.6 |
+| Its first version, without smaller steps | 62,000, 75,000, 78,000 | 529 | 687 | 8.2, 3.0, 2.1 | 59 | 3.3, 5.9, 4.2 |
+| Least squares over 32 steps for the fixed time; any long step shrinks | 58,000, 72,000, 77,000 | 520 | 755 | 14.6, 9.6, 13.0 | 68 | 3.9, 9.2, 14.3 |
+
+The estimators' rates do not differ beyond the seeds' spread, but least squares has a far worse acknowledgement tail. An earlier build of the chosen one had 4.2% to 7.6% misses, so three seeds do not show whether misses rose.
+Quiet hosts are as before: all 80,000 rows, steps of 197 to 224 ms, acknowledgement p99 of 0.5 s, and scores of 14 / 33 ms. Deleting the eighth was not measured alone here.
+
+24 saturated server processes on four cores of a busy machine, 64 producers, three alternating runs with 10 s of each fault. The old program was 16844e86. No score failed.
+
+| | Before | After |
+|---|---|---|
+| No fault, rows a second in nine phases | 3,800 to 6,900 | 3,300 to 8,900 |
+| No fault, score p99, ms | 82 to 150 | 85 to 115 |
+| One server runs a tenth of the time, share of the rate | 0.37, 0.32, 0.31 | 0.39, 0.58, 0.55 |
+| Its longest gap between acknowledgements, ms | 891, 701, 771 | 992, 1,027, 990 |
+| Pauses of 300 ms twice a second, share of the rate | 0.18, 0.35, 0.22 | 0.21, 0.26, 0.23 |
+| Their longest gap between acknowledgements, ms | 695, 670, 651 | **1,467, 1,501, 1,412** |
+
+**Frequent pauses gain nothing, and double the gap between acknowledgements**: a whole step rarely fits between two of them, and each pause discards the attempt. That needs attempts that keep their finished work.
+Acknowledgement p99 is over 2 s under both faults, before and after. With one paused trainer, one simulated seed had a commit gap of 569 ms.
