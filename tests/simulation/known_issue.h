@@ -16,7 +16,8 @@ inline void ExpectKnownViolation(uint64_t first_seed,
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     if (is_violated(seed)) return testing::Test::RecordProperty("seed", static_cast<int>(seed));
   }
-  ADD_FAILURE() << "the known issue is gone; make this a regular test, and update README.md";
+  ADD_FAILURE() << "the known issue is gone; make this a regular test, and update "
+                   "docs/known-issues.md";
 }
 
 }  // namespace neurocut::simulation
