@@ -10,6 +10,7 @@
 #include "dataflow/stage_runner.h"
 #include "dataflow/wait_recorder.h"
 #include "engine/shard_updater.h"
+#include "runtime/server_set.h"
 #include "state/replica.h"
 #include "training/stall_reporter.h"
 
@@ -20,7 +21,8 @@ namespace neurocut::training {
 //
 // After Prepare, each contributor sends its gradients to the owners in its group. Each owner
 // computes its shard's delta and sends that to the whole group. A server that has every delta
-// prepares them and reports to the leader, which reports to the coordinator.
+// prepares them and reports to the leader, which forwards the reports in batches and acknowledges
+// them. A member without an acknowledgement reports to the coordinator itself.
 class AttemptParticipant {
  public:
   // The arguments must outlive this object.
@@ -28,6 +30,7 @@ class AttemptParticipant {
                      ThreadPool& threads, StallReporter& stalls)
       : environment_(environment), replica_(replica), threads_(threads), stalls_(stalls) {}
 
+  const wire::AttemptId& newest_id() const { return newest_id_; }
   // The sum of GradientAccumulator::GetTableSize over all attempts, the present one included.
   uint64_t GetGradientCount() const;
   // Whether this server has received Prepare, and has not finished its part.
@@ -61,7 +64,7 @@ class AttemptParticipant {
  private:
   enum class Phase {
     kRunningPasses,
-    kWaitingForBase,  // A joiner may still be copying the last delta.
+    kWaitingForBase,  // A lagging member may still be catching up.
     kSendingGradients,
     kCollectingGradients,
     kUpdatingShard,
@@ -101,9 +104,10 @@ class AttemptParticipant {
     model::Digest digest_change = 0;
     wire::RangeChanges range_changes;
 
-    wire::Envelope report;  // The entries that the leader has not passed on.
+    // The leader's entries that it has not forwarded, or a member's unacknowledged entry.
+    wire::Envelope report;
+    TimePoint report_deadline = kDistantFuture;  // When `report` goes to the coordinator.
     runtime::ServerSet reporters;
-    bool reports_early = false;  // A member is late, so the coordinator may go on without it.
   };
 
   // Returns nullptr for an attempt that is obsolete or was abandoned.
@@ -116,13 +120,18 @@ class AttemptParticipant {
   void EnterPhase(Phase phase);
   void RecordMessage(wire::Wait::Kind kind, NodeId sender);
   void AdoptRollback();
-  void LeaveWaitingPhases();
+  void AbandonIfObsolete();
+  void StartUpdateIfReady();
+  void StageDeltasIfReady();
   void SendGradients();
   void UpdateShard();
   void PrepareDeltas();
   // Returns whether the sliced work is complete. Declines the attempt on an error.
   bool CheckSliceResult(const StatusOr<bool>& slice_result);
-  void ForwardReports();
+  bool IsLeader() const;
+  // How long the leader holds a report for those of the other members.
+  Duration GetReportDelay() const;
+  void SendReportIfDue();
   void Decline(const Status& error = OkStatus());
 
   dataflow::FailureDetector& environment_;
