@@ -1,5 +1,7 @@
 # Committing without late replicas
 
+**Not in the product.** Commit 6b64fc2f has this design, and the next commit reverts it, because of the first two items of [What remains](#what-remains).
+
 ## Problem
 
 On [noisy hosts](noisy-hosts.md), the largest wait of a step was for the last replica's `Prepared`: 78 of 422 ms ([step-traces.md](step-traces.md)).
@@ -7,7 +9,7 @@ That replica computes nothing that the step needs. A late one was evicted, and r
 
 ## Design
 
-[protocol.md](../docs/protocol.md#lagging-replicas) has the rules. Only the chosen options were built; the others were reasoned.
+The section "Lagging replicas" of docs/protocol.md in 6b64fc2f has the rules. Only the chosen options were built; the others were reasoned.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -61,5 +63,8 @@ The rates without a fault ranged from 1,700 to 4,100 rows a second before, and f
 Commits and scores stopped for 4.3 s in 4 of 4 runs, against 0.1 to 0.4 s in e6a0ecc. [failures.md](../docs/failures.md#service-continues) promises service with one healthy
 server of each group. The survivor lacks a committed step, so the log must be replayed, and `Recovery::MaySupplyState` probably first waits for the
 silent holders. Not waiting for a holder whose connection is refused would shorten the outage. Only waiting for every replica removes it.
+
+**Its checks are incomplete.** The simulation's `OwnershipChecker` checks neither the half of the scorers nor the whole view for a large batch.
+The planted bugs and the system tests of rollbacks, exports and restarts were not run. A check of 125,030 client requests under faults found no wrong answer.
 
 Joiners and the readmission backoff remain, since contributors are still evicted. They can go once a late contributor costs only its own passes.

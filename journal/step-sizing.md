@@ -42,7 +42,7 @@ The simulated baseline of [noisy-hosts.md](noisy-hosts.md), seeds 1 to 3. The lo
 The estimators' rates do not differ beyond the seeds' spread, but least squares has a far worse acknowledgement tail. An earlier build of the chosen one had 4.2% to 7.6% misses, so three seeds do not show whether misses rose.
 Quiet hosts are as before: all 80,000 rows, steps of 197 to 224 ms, acknowledgement p99 of 0.5 s, and scores of 14 / 33 ms. Deleting the eighth was not measured alone here.
 
-24 saturated server processes on four cores of a busy machine, 64 producers, three alternating runs with 10 s of each fault. The old program was 16844e86. No score failed.
+24 saturated server processes on four cores of a busy machine, 64 producers, three alternating runs with 10 s of each fault. The old program was 3d22d95f. No score failed.
 
 | | Before | After |
 |---|---|---|

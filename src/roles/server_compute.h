@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include "base/thread_pool.h"
@@ -58,7 +57,6 @@ class ServerCompute {
   };
 
   void HandleStageRequest(NodeId router, wire::StageRequest& request);
-  void ReleaseHeldRequests();
   void HandlePrepare(const wire::Envelope& message);
   bool ComputeSlice();
   void SampleLoad();
@@ -74,8 +72,6 @@ class ServerCompute {
   dataflow::StageRunner stages_;
   training::TrainingRouter router_;
   dataflow::SliceScheduler slice_scheduler_;
-  // With their routers. They name the state to which the replica is catching up.
-  std::vector<std::pair<NodeId, wire::StageRequest>> held_requests_;
 
   Duration compute_time_{};
   std::optional<TimePoint> worker_start_time_;  // Since when only the workers have been computing.

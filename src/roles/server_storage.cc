@@ -112,7 +112,7 @@ void ServerStorage::FillStatus(wire::ServerStatus& status) const {
     report.set_sampled_input_count(usage.sampled_count);
     report.set_used_input_count(usage.used_count);
   }
-  status.mutable_sync()->set_is_following(synchronizer_.IsFollowing());
+  status.mutable_sync()->set_is_following(synchronizer_.is_following());
   rollback_.FillStatus(status);
 
   wire::StorageStatus& storage = *status.mutable_storage();

@@ -16,12 +16,8 @@ namespace neurocut::training {
 struct AttemptPlan {
   wire::AttemptId id;
   wire::Record base;
-  std::span<LoggedBatch> batches;      // They must outlive the attempt, which sets their results.
-  runtime::ServerSet view;             // It covers every partition.
-  runtime::ServerSet lagging_servers;  // Those of `view` that have not confirmed the base.
-  runtime::ServerSet scorers;          // The servers that the gateways prefer.
-  // Whether every participant must prepare the result, instead of a quorum of each group.
-  bool awaits_every_replica = true;
+  std::span<LoggedBatch> batches;        // They must outlive the attempt, which sets their results.
+  runtime::ServerSet view;               // It covers every partition.
   std::vector<NodeId> routers;           // At least one, and all in `view`.
   std::vector<double> router_positions;  // See dataflow::RoleAssignment::GetPosition.
   std::string server_weights;            // See dataflow/replica_weights.h.

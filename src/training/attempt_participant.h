@@ -10,7 +10,6 @@
 #include "dataflow/stage_runner.h"
 #include "dataflow/wait_recorder.h"
 #include "engine/shard_updater.h"
-#include "runtime/server_set.h"
 #include "state/replica.h"
 #include "training/stall_reporter.h"
 
@@ -21,8 +20,7 @@ namespace neurocut::training {
 //
 // After Prepare, each contributor sends its gradients to the owners in its group. Each owner
 // computes its shard's delta and sends that to the whole group. A server that has every delta
-// prepares them and reports to the leader, which forwards the reports in batches and acknowledges
-// them. A member without an acknowledgement reports to the coordinator itself.
+// prepares them and reports to the leader, which reports to the coordinator.
 class AttemptParticipant {
  public:
   // The arguments must outlive this object.
@@ -30,7 +28,6 @@ class AttemptParticipant {
                      ThreadPool& threads, StallReporter& stalls)
       : environment_(environment), replica_(replica), threads_(threads), stalls_(stalls) {}
 
-  const wire::AttemptId& newest_id() const { return newest_id_; }
   // The sum of GradientAccumulator::GetTableSize over all attempts, the present one included.
   uint64_t GetGradientCount() const;
   // Whether this server has received Prepare, and has not finished its part.
@@ -64,7 +61,7 @@ class AttemptParticipant {
  private:
   enum class Phase {
     kRunningPasses,
-    kWaitingForBase,  // A lagging member may still be catching up.
+    kWaitingForBase,  // A joiner may still be copying the last delta.
     kSendingGradients,
     kCollectingGradients,
     kUpdatingShard,
@@ -104,10 +101,9 @@ class AttemptParticipant {
     model::Digest digest_change = 0;
     wire::RangeChanges range_changes;
 
-    // The leader's entries that it has not forwarded, or a member's unacknowledged entry.
-    wire::Envelope report;
-    TimePoint report_deadline = kDistantFuture;  // When `report` goes to the coordinator.
+    wire::Envelope report;  // The entries that the leader has not passed on.
     runtime::ServerSet reporters;
+    bool reports_early = false;  // A member is late, so the coordinator may go on without it.
   };
 
   // Returns nullptr for an attempt that is obsolete or was abandoned.
@@ -120,18 +116,13 @@ class AttemptParticipant {
   void EnterPhase(Phase phase);
   void RecordMessage(wire::Wait::Kind kind, NodeId sender);
   void AdoptRollback();
-  void AbandonIfObsolete();
-  void StartUpdateIfReady();
-  void StageDeltasIfReady();
+  void LeaveWaitingPhases();
   void SendGradients();
   void UpdateShard();
   void PrepareDeltas();
   // Returns whether the sliced work is complete. Declines the attempt on an error.
   bool CheckSliceResult(const StatusOr<bool>& slice_result);
-  bool IsLeader() const;
-  // How long the leader holds a report for those of the other members.
-  Duration GetReportDelay() const;
-  void SendReportIfDue();
+  void ForwardReports();
   void Decline(const Status& error = OkStatus());
 
   dataflow::FailureDetector& environment_;

@@ -1,7 +1,5 @@
 #include "tests/simulation/ownership_checker.h"
 
-#include <set>
-
 #include "engine/delta.h"
 #include "engine/list_merger.h"
 
@@ -83,30 +81,13 @@ void OwnershipChecker::OnDecision(const wire::Decision& decision, bool /*is_late
   }
   Attempt& attempt = attempts_[state.attempt()];
   attempt.written_parameters = {};
-  const runtime::ServerSet view(decision.record().view());
-  // The view may have lagging replicas, but only in a step: other records have no segments.
-  const bool may_have_lagging_replicas = !decision.record().segments().empty();
-  for (uint32_t index = 0; index < topology_.partition_count; ++index) {
-    const std::vector<NodeId> members = view.ListGroupMembers(topology_, PartitionId(index));
-    std::set<uint32_t> domains;
-    std::multiset<uint32_t> prepared_domains;
-    for (const NodeId member : members) {
-      const uint32_t domain = topology_.failure_domains[member.value()];
-      domains.insert(domain);
-      if (attempt.prepared_servers.Contains(member)) prepared_domains.insert(domain);
+  for (const runtime::ServerSet& servers :
+       {attempt.owners, runtime::ServerSet(decision.record().view())}) {
+    for (const NodeId server : servers.ListServers()) {
+      scheduler_.Expect(attempt.prepared_servers.Contains(server),
+                        "version {} was committed before {} had prepared it", state.version(),
+                        topology_.GetName(server));
     }
-    const size_t required_count =
-        may_have_lagging_replicas ? std::min<size_t>(2, members.size()) : members.size();
-    scheduler_.Expect(
-        !members.empty() && prepared_domains.size() >= required_count &&
-            (domains.size() < 2 || *prepared_domains.begin() != *prepared_domains.rbegin()),
-        "version {} was committed before enough replicas of partition {} had prepared it",
-        state.version(), index);
-  }
-  for (const NodeId owner : attempt.owners.ListServers()) {
-    scheduler_.Expect(attempt.delta_senders.Contains(owner) || !may_have_lagging_replicas,
-                      "version {} was committed without the delta of {}", state.version(),
-                      topology_.GetName(owner));
   }
 }
 

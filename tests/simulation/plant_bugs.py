@@ -24,16 +24,10 @@ Failure = tuple[str, list[str]]
 # (name, file under src, original code, replacement)
 MUTATIONS = [
     (
-        "commit on one prepared replica",
-        "training/commit_quorum.h",
-        "kCommitQuorumSize = 2;",
-        "kCommitQuorumSize = 1;",
-    ),
-    (
-        "commit on the replicas of one failure domain",
-        "training/commit_quorum.cc",
-        "prepared_domains.size() >= std::min(kCommitQuorumSize, domains.size())",
-        "prepared_domains.size() >= std::min<size_t>(1, domains.size())",
+        "commit before every server is prepared",
+        "training/prepare_phase.h",
+        "return unprepared_count_ == 0;",
+        "return std::ranges::all_of(groups_, [](auto& g) { return g.entries.count(g.leader); });",
     ),
     (
         "write deltas before every delta has arrived",
