@@ -183,7 +183,7 @@ TEST_P(CommitGapSeedsTest, SaturatedServersRefuseNoScore) {
 
 // About one seed in 20 shows it.
 TEST_P(CommitGapSeedsTest, KnownIssuePausedScorerGetsAnAttemptDiscarded) {
-  ExpectKnownViolation(9001, [](uint64_t seed) {
+  ExpectKnownViolation(9007, [](uint64_t seed) {
     DiscardedAttemptCounter discarded_attempts;
     RunWithLongSteps(
         [&](Simulation& run) {

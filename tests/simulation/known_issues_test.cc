@@ -138,7 +138,7 @@ TEST(HalfPowerLossTest, KnownIssueLastServersLetScoresTimeOut) {
   const auto has_burst = [](uint64_t seed) {
     return CountRefusalsAfterHalfPowerLoss(seed) > kMaxRefusedScoreCount;
   };
-  ExpectKnownViolation(82, has_burst, /*seed_count=*/600);
+  ExpectKnownViolation(383, has_burst, /*seed_count=*/600);
 }
 
 }  // namespace
