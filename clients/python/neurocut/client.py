@@ -70,6 +70,10 @@ def encode_json(document: object) -> bytes:
     return json.dumps(document, separators=(",", ":"), allow_nan=False).encode()
 
 
+def _parse_ranges(items: list[dict[str, int]]) -> list[range]:
+    return [range(item["first"], item["last"] + 1) for item in items]
+
+
 class Client:
     """Sends requests to any of a cluster's gateways. Thread-safe.
 
@@ -200,18 +204,20 @@ class Client:
 
     def get_applied_sequences(self, producer_id: str) -> list[range]:
         """Returns ascending ranges that include every batch acknowledged so far."""
-        return self.get_producer(producer_id).ranges
+        return _parse_ranges(self._query_producer(producer_id)["ranges"])
 
     def get_producer(self, producer_id: str) -> ProducerState:
         """Returns a state that includes every batch and rollback acknowledged so far."""
-        reply = self._send_request(
-            "/v1/producers/" + quote(producer_id, safe=""), needs_same_cluster=True
-        )
+        reply = self._query_producer(producer_id)
         ranges, undone, possibly_undone = (
-            [range(item["first"], item["last"] + 1) for item in reply[key]]
+            _parse_ranges(reply[key])
             for key in ("ranges", "rolled_back_ranges", "possibly_rolled_back_ranges")
         )
         return ProducerState(reply["version"], ranges, undone, possibly_undone)
+
+    def _query_producer(self, producer_id: str) -> dict[str, Any]:
+        path = "/v1/producers/" + quote(producer_id, safe="")
+        return dict(self._send_request(path, needs_same_cluster=True))
 
     def get_model(self) -> dict[str, Any]:
         """Returns the body of GET /v1/model."""
