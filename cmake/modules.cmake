@@ -37,21 +37,25 @@ endfunction()
 
 # Builds the *_test.cc files of the current directory as the test program <name>_test.
 # The remaining arguments are the libraries that it depends on. A directory with slow cases sets
-# NEUROCUT_SHARDS_TESTS.
+# NEUROCUT_SHARD_COUNT.
 function(neurocut_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
   target_precompile_headers(${name}_test REUSE_FROM test_headers)
-  if(NOT NEUROCUT_SANITIZER AND NOT NEUROCUT_SHARDS_TESTS)
+  # Instrumented programs are several times slower, so their cases always run in parallel shards.
+  if(NEUROCUT_SANITIZER AND NOT NEUROCUT_SHARD_COUNT)
+    set(NEUROCUT_SHARD_COUNT 16)
+  endif()
+  if(NOT NEUROCUT_SHARD_COUNT)
     add_test(NAME ${name} COMMAND ${name}_test)
     set(test_names ${name})
   else()
-    # Instrumented programs are several times slower, so their cases run in parallel shards.
-    foreach(index RANGE 15)
+    math(EXPR last_index "${NEUROCUT_SHARD_COUNT} - 1")
+    foreach(index RANGE ${last_index})
       add_test(NAME ${name}.${index}
-               COMMAND env GTEST_TOTAL_SHARDS=16 GTEST_SHARD_INDEX=${index}
+               COMMAND env GTEST_TOTAL_SHARDS=${NEUROCUT_SHARD_COUNT} GTEST_SHARD_INDEX=${index}
                        $<TARGET_FILE:${name}_test>)
       list(APPEND test_names ${name}.${index})
     endforeach()

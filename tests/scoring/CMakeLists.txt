@@ -1,3 +1,3 @@
-set(NEUROCUT_SHARDS_TESTS ON)
+set(NEUROCUT_SHARD_COUNT 16)
 neurocut_add_test(scoring neurocut_simulation)
 target_sources(scoring_test PRIVATE loaded_cluster.cc)

@@ -3,7 +3,7 @@ neurocut_add_library(simulation neurocut_roles neurocut_reference neurocut_test_
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE neurocut_simulation CLI11::CLI11)
 
-set(NEUROCUT_SHARDS_TESTS ON)
+set(NEUROCUT_SHARD_COUNT 64)
 neurocut_add_test(simulation neurocut_simulation)
 
 if(NEUROCUT_SANITIZER)
