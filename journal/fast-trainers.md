@@ -59,3 +59,26 @@ had kept [0.20 and 0.26](noisy-hosts.md). That is one run, and its control phase
 - A server is suspended after two to three seconds of delays, and resumes about eight seconds after its last. Random pauses cannot be predicted, so they cost as much as before.
 - A group's only trainer is never suspended, and a group whose trainers are mostly slow has a slow median.
 - Owners are not ranked among the selected trainers.
+
+## Together with the sizing of steps, on real processes
+
+e6a0ecc and 1afe2bbf alternated three times on an otherwise idle 32-core AMD EPYC machine. The second has this change and [the new sizer](step-sizing.md),
+and every fix since the release, so the runs do not separate them. `verify` passed wherever it ran, and the applied rows equalled the acknowledged ones.
+Cells list the runs in order.
+
+| Setting | Measure | e6a0ecc | 1afe2bbf |
+|---|---|---|---|
+| 24 saturated servers, one of them slow for 15 s | Share of the rate without a fault | 0.24, 0.25, 0.23 | 0.57, 0.55, 0.56 |
+| The same, with pauses of 300 ms instead | Share of the rate without a fault | 0.45, 0.46, 0.50 | 0.54, 0.55, 0.57 |
+| | Longest gap between acknowledgements, ms | 410, 363, 348 | **504, 527, 495** |
+| 200 servers at 0.5x for 20 s, with the stalls of shared hosts | Acknowledgement p99, s | 7.5, 4.7, 5.1 | 2.1, 1.9, 2.0 |
+| | Worst window's misses | 9.8%, 8.8%, 9.5% | 13.1%, 8.6%, 9.8% |
+| The same, without stalls | Acknowledgement p99, s | 0.38, 0.30, 0.35 | 0.41, 0.36, 0.44 |
+| | Worst window's misses | 1.0%, 0.1%, 0.3% | **1.9%, 0.5%, 1.9%** |
+| `DURATION=40 bench/main-job 1` | Score p99, ms | 45, 38, 38 | 45, 35, 36 |
+| | Worst window's misses | 0.7%, 0.2%, 0.6% | **1.4%**, 0.2%, 0.3% |
+
+The goal for the shares is 0.85. Every step still waits for the slow server's preparation, which [committing without late replicas](commit-quorum.md) addresses.
+
+The new commit failed gate 1 without stalls in three of six runs, and the release in one. Those three fell in the two rounds in which the machine waited longest
+for its host's CPUs: 6.4 and 9.5 s, against 1.1 to 4.5 s in the others. So these runs neither show nor exclude a regression.
