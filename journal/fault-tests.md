@@ -90,6 +90,11 @@ the redials to 200 killed servers delayed the proxy's heartbeats, and that a new
 for 0.5 s fails the same assertion. The test now also holds back successors' claims (7673102), and passes with that drop. This changes its message
 schedule and none of its assertions. A second reader found it as strict.
 
+It failed on that assertion once more, again without logs. Two races were left. The rule against claims started up to 50 ms after the write was held, and the held write
+could already have been fenced off, or be a late repetition of a delivered one. `hold_next_commit` now selects a write only if no write for its etcd version has been
+delivered, and drops all others for that version from the same instant. With the test's thread delayed until a successor claims, the old test fails and the new one delivers
+its write. Our first two reproductions, with delays of 1 and 1.5 s, showed nothing: a commit is overdue only after 2 s.
+
 ## Gateway memory
 
 It rose from 29 to 44 MB in the first 30-minute run, which looked like a leak. In a later run, a preloaded

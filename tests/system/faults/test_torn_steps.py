@@ -42,15 +42,12 @@ def is_watched(report, prepares):
 def kill_before_commit_write(cluster, victims):
     """The write arrives after the kill, so the step commits without the victims' prepared state."""
     with cluster.watch_records() as heartbeats:
-        with cluster.drop_next_commit() as writes:
+        # A held commit becomes overdue, so a successor may try to claim the register at any time.
+        # That claim would fence off the write, which is the case of another test.
+        with cluster.hold_next_commit() as writes:
             write = wait_until(lambda: writes, "a step is about to commit")[0]
-            # The redials to the victims can delay the proxy's heartbeats enough for an election.
-            # A successor's claim would fence off the write, which is the case of another test.
-            with cluster.proxy.drop_messages(
-                "etcd_write", lambda message: message.body.epoch > write.body.epoch
-            ):
-                cluster.kill_nodes(*victims)
-                assert cluster.deliver_write(write)
+            cluster.kill_nodes(*victims)
+            assert cluster.deliver_write(write)
         yield
         assert wait_for_record(heartbeats, write.body.record.version) == write.body.record
 

@@ -59,6 +59,11 @@ class Message:
     # Writes a dropped frame to its connection. Call it only from a predicate.
     deliver_frame: Callable[[], None] | None = None
 
+    def get_write_condition(self):
+        """The key and version that an "etcd_write" expects. One write with it can take effect."""
+        comparison = json.loads(self.http_body)["compare"][0]
+        return comparison["key"], comparison["version"]
+
 
 async def read_frame(reader):
     header = await reader.readexactly(FRAME_HEADER.size)
@@ -85,6 +90,7 @@ class Proxy:
         self.names = list(nodes)
         # Tuples of a kind, a predicate, the list of matches, and whether those are dropped.
         self.rules = ()
+        self.delivered_write_conditions = set()
         self.errors = []
         self.is_stopping = False
         listeners = []
@@ -207,8 +213,11 @@ class Proxy:
                 head = await reader.readuntil(b"\r\n\r\n")
                 body = await reader.readexactly(int(re.search(rb"Content-Length: (\d+)", head)[1]))
                 write = self.parse_etcd_write(member_name, body)
-                if not (write and self.is_dropped(write)):
-                    writer.write(head + body)
+                if write:
+                    if self.is_dropped(write):
+                        continue
+                    self.delivered_write_conditions.add(write.get_write_condition())
+                writer.write(head + body)
 
         def is_chunk_dropped(chunk):
             nonlocal is_reply_dropped
@@ -279,6 +288,25 @@ class ProxiedCluster(FaultCluster):
             return decision == selected_decision
 
         return self.proxy.drop_messages(kind, is_selected)
+
+    def hold_next_commit(self):
+        """Drops the next write of a step with batches that can still take effect, and every write
+        that could fence it off, such as a successor's claim. The commit is the first match."""
+        held_condition = None
+
+        def is_held(message):
+            nonlocal held_condition
+            condition, decision = message.get_write_condition(), message.body
+            if (
+                held_condition is None
+                and decision.record.segments
+                and decision.record.epoch == decision.epoch
+                and condition not in self.proxy.delivered_write_conditions
+            ):
+                held_condition = condition
+            return condition == held_condition
+
+        return self.proxy.drop_messages("etcd_write", is_held)
 
     def watch_records(self):
         """Yields the heartbeats that carry committed records, for wait_for_record."""
