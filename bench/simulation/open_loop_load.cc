@@ -1,5 +1,7 @@
 #include "bench/simulation/open_loop_load.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -79,8 +81,9 @@ void OpenLoopLoad::StartScore() {
                     ScoreRecord& score = scores_[index];
                     score.latency = DrawReplyTime(gateway) - score.send_time;
                     score.is_served = reply.ok();
-                    if (reply.ok())
-                      last_served_time_ = std::max(last_served_time_, score.send_time);
+                    if (!reply.ok()) return;
+                    score.parts = runtime::SplitScoreLatency(reply->stage_times);
+                    last_served_time_ = std::max(last_served_time_, score.send_time);
                   });
   });
 }
@@ -154,6 +157,28 @@ void OpenLoopLoad::FillSummary(RunSummary& summary) const {
   summary.acknowledgement_p99 = GetQuantileMilliseconds(acknowledgement_latencies_, 0.99);
 }
 
+// The part "client" is the time outside the gateway's event loop, including its stalls.
+void OpenLoopLoad::PrintLatencyParts() const {
+  std::vector<ScoreRecord> scores(scores_.begin() + static_cast<ptrdiff_t>(warmup_score_count_), scores_.end());
+  std::erase_if(scores, [](const ScoreRecord& score) { return !score.is_served; });
+  if (scores.empty()) return;
+  std::ranges::sort(scores, std::greater(), &ScoreRecord::latency);
+  fmt::print("{:14}{:>13}{:>13}\n", "mean ms", fmt::join(runtime::kScorePartNames, ""), "client");
+  for (const size_t percent : {100, 5, 1}) {
+    const auto slowest = std::span(scores).first((scores.size() * percent + 99) / 100);
+    std::array<double, runtime::kScorePartNames.size() + 1> means{};
+    for (const ScoreRecord& score : slowest) {
+      Duration remainder = score.latency.value_or(0ms);
+      for (size_t index = 0; const Duration duration : score.parts) {
+        means[index++] += ToMilliseconds(duration) / static_cast<double>(slowest.size());
+        remainder -= duration;
+      }
+      means.back() += ToMilliseconds(remainder) / static_cast<double>(slowest.size());
+    }
+    fmt::print("slowest {:3}%  {:13.1f}\n", percent, fmt::join(means, ""));
+  }
+}
+
 void OpenLoopLoad::PrintReport() const {
   const std::span scores = std::span(scores_).subspan(warmup_score_count_);
   const std::vector<Duration> latencies = ListServedLatencies();
@@ -176,6 +201,7 @@ void OpenLoopLoad::PrintReport() const {
              GetQuantileMilliseconds(latencies, 0.999));
   fmt::print("misses: {:.2f}%; worst 10 s window {:.2f}%; worst second {:.2f}%\n", 100 * miss_share,
              100 * GetWorstMissShare(10s), 100 * GetWorstMissShare(1s));
+  PrintLatencyParts();
   fmt::print(
       "training: {:.0f} rows a second; acknowledgement p50 {:.0f} ms, p99 {:.0f} ms; {} of {} "
       "batches unacknowledged\n",

@@ -45,6 +45,7 @@ class OpenLoopLoad {
     TimePoint send_time;
     std::optional<Duration> latency;  // Absent until there is a reply.
     bool is_served = false;
+    runtime::ScoreParts parts{};
   };
   struct PendingBatch {
     runtime::TrainRequest request;
@@ -62,6 +63,7 @@ class OpenLoopLoad {
   void StartBatch();
   void SendBatch(const std::shared_ptr<PendingBatch>& batch);
   std::vector<Duration> ListServedLatencies() const;
+  void PrintLatencyParts() const;
   double GetWorstMissShare(Duration window) const;
 
   Scheduler& scheduler_;

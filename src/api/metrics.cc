@@ -17,6 +17,14 @@ namespace {
 constexpr std::array kScoreStageNames = {"parse",        "queue", "batching",
                                          "version_read", "pass",  "reply"};
 
+// The traced scores are summed in these bands of latency.
+struct LatencyBand {
+  const char* name;
+  Duration min_latency;
+};
+constexpr auto kLatencyBands =
+    std::to_array<LatencyBand>({{"from_50ms", 50ms}, {"from_30ms", 30ms}, {"under_30ms", 0ms}});
+
 // No response has the code "cancelled".
 std::string GetCodeLabel(StatusCode code) {
   if (code == StatusCode::kCancelled) return "cancelled";
@@ -33,6 +41,12 @@ struct GatewayMetrics::State {
     prometheus::Histogram& latency;
   };
 
+  struct BandMetrics {
+    prometheus::Counter& score_count;
+    // "input", those of runtime::kScorePartNames, and "reply".
+    std::vector<prometheus::Counter*> part_seconds;
+  };
+
   prometheus::Family<prometheus::Counter>& AddCounters(const char* name, const char* help) {
     return prometheus::BuildCounter().Name(name).Help(help).Register(registry);
   }
@@ -45,6 +59,7 @@ struct GatewayMetrics::State {
           .Add({});
   std::vector<RouteMetrics> routes;                  // Indexed by Operation.
   std::vector<prometheus::Histogram*> score_stages;  // Parallel to kScoreStageNames.
+  std::vector<BandMetrics> bands;  // Parallel to kLatencyBands.
 };
 
 GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
@@ -77,6 +92,19 @@ GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
   stage_boundaries.insert(stage_boundaries.end(), boundaries.begin(), boundaries.end());
   for (const char* name : kScoreStageNames) {
     state_->score_stages.push_back(&stages.Add({{"stage", name}}, stage_boundaries));
+  }
+  auto& counts = state_->AddCounters("neurocut_traced_scores_total",
+                                     "A sample of the successful scores, by latency.");
+  auto& parts = state_->AddCounters("neurocut_traced_score_seconds_total",
+                                    "The latency of those scores, in parts that do not overlap.");
+  for (const LatencyBand& band : kLatencyBands) {
+    State::BandMetrics& metrics = state_->bands.emplace_back(counts.Add({{"latency", band.name}}));
+    const auto add_part = [&](const char* name) {
+      metrics.part_seconds.push_back(&parts.Add({{"latency", band.name}, {"part", name}}));
+    };
+    add_part("input");
+    std::ranges::for_each(runtime::kScorePartNames, add_part);
+    add_part("reply");
   }
 }
 
@@ -111,6 +139,18 @@ void GatewayMetrics::RecordScoreStages(TimePoint receive_time, TimePoint parse_e
   for (size_t index = 0; index < durations.size(); ++index) {
     state_->score_stages[index]->Observe(ToSeconds(durations[index]));
   }
+  size_t band_index = 0;
+  while (band_index + 1 < kLatencyBands.size() &&
+         write_time - receive_time < kLatencyBands[band_index].min_latency) {
+    ++band_index;
+  }
+  const State::BandMetrics& band = state_->bands[band_index];
+  band.score_count.Increment();
+  band.part_seconds.front()->Increment(ToSeconds(times.arrival_time - receive_time));
+  for (size_t index = 1; const Duration duration : runtime::SplitScoreLatency(times)) {
+    band.part_seconds[index++]->Increment(ToSeconds(duration));
+  }
+  band.part_seconds.back()->Increment(ToSeconds(durations.back()));
 }
 
 std::vector<LatencyBucket> GatewayMetrics::GetScoreLatencies() const {

@@ -43,7 +43,7 @@ std::optional<size_t> RoutedPass::FindCall(NodeId server) const {
 
 void RoutedPass::StartHop() {
   const Hop hop = pass_.hop();
-  hop_start_time_ = router_.detector_.GetTime();
+  hop_start_time_ = traced_time_ = router_.detector_.GetTime();
   next_check_time_ = kDistantPast;
   unanswered_count_ = hop.partitions.size();
   request_.mutable_stage_request()->set_stage_index(hop.stage_index);
@@ -92,6 +92,8 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
   call.is_answered = true;
   if (options_.waits != nullptr) RecordReply(call, server);
   if (call.forward) {
+    const std::vector<HedgedCall::Request>& requests = call.forward->pending_requests();
+    AddHopDuration(/*is_hedge_reply=*/!requests.empty() && requests.front().node != server);
     stage_servers_.back()[*index] = server;
     GetHedgePolicy().ObserveLatency(router_.detector_.GetTime() - hop_start_time_, row_count_);
     call.forward->HandleReply(server);
@@ -116,6 +118,21 @@ void RoutedPass::RecordReply(const Call& call, NodeId server) const {
   }
   options_.waits->ObserveMessage(kind, server, now);
   if (unanswered_count_ == 1) options_.waits->FinishWait(kind, now);
+}
+
+void RoutedPass::AddHopDuration(bool is_hedge_reply) {
+  const TimePoint now = router_.detector_.GetTime();
+  Duration* sum = nullptr;
+  if (unanswered_count_ == 1 && is_hedge_reply) {
+    sum = &hop_durations_.hedged_reply;
+  } else if (unanswered_count_ == calls_.size()) {
+    sum = &hop_durations_.first_reply;
+  } else if (unanswered_count_ == 1) {
+    sum = &hop_durations_.last_reply;
+  } else if (unanswered_count_ == calls_.size() / 2 + 1) {
+    sum = &hop_durations_.median_reply;
+  }
+  if (sum != nullptr) *sum += now - std::exchange(traced_time_, now);
 }
 
 // The traces of such passes are the largest, and would otherwise stay until the attempt ends.

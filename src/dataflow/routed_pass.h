@@ -9,6 +9,7 @@
 #include "dataflow/pass.h"
 #include "dataflow/router.h"
 #include "dataflow/wait_recorder.h"
+#include "runtime/score_trace.h"
 
 namespace neurocut::dataflow {
 
@@ -49,6 +50,7 @@ class RoutedPass {
   const PassResult& result() const { return pass_.result(); }
   const std::optional<PassFailure>& failure() const { return failure_; }
   TimePoint start_time() const { return start_time_; }
+  const runtime::HopDurations& hop_durations() const { return hop_durations_; }
   // For each stage so far, the server of each of its partitions.
   const std::vector<std::vector<NodeId>>& stage_servers() const { return stage_servers_; }
 
@@ -72,6 +74,7 @@ class RoutedPass {
   void SendRequest(size_t call_index, NodeId server);
   void HandleReply(NodeId server, const wire::StageReply& reply);
   void RecordReply(const Call& call, NodeId server) const;
+  void AddHopDuration(bool is_hedge_reply);
   void CancelTraces();
   void HandleRefusal(NodeId server, std::string_view error);
   TimePoint Advance();
@@ -88,6 +91,8 @@ class RoutedPass {
   std::deque<Call> calls_;  // One for each partition of the hop. Empty until it has started.
   size_t unanswered_count_ = 0;
   TimePoint hop_start_time_;
+  TimePoint traced_time_;  // hop_durations_ covers the present hop until then.
+  runtime::HopDurations hop_durations_;
   TimePoint next_check_time_ = kDistantPast;
   wire::Envelope request_;  // Reused, so that its payload is allocated once.
 };

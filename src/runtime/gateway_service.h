@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "runtime/score_trace.h"
 #include "wire/export.pb.h"
 #include "wire/log.pb.h"
 #include "wire/status.pb.h"
@@ -51,14 +52,6 @@ struct ScoreRequest {
   float max_input_magnitude = 1;  // RowBatch::GetMaxMagnitude.
   // By ascending row. The service fails with kInvalidArgument unless all of them are suspended.
   std::vector<AbsentField> absent_fields;
-};
-
-// When a request reached each stage. The version read and the pass both start at `cut_time`.
-struct ScoreStageTimes {
-  TimePoint arrival_time;
-  TimePoint cut_time;
-  TimePoint read_end_time;
-  TimePoint pass_end_time;
 };
 
 struct ScoreReply {

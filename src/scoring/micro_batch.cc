@@ -142,6 +142,8 @@ void MicroBatch::AdvanceJob(TimePoint now) {
   job_->CollectPasses();
   if (job_->is_finished() && stage_times_.pass_end_time == TimePoint()) {
     stage_times_.pass_end_time = now;
+    stage_times_.pass_start_time = job_->pass_start_time();
+    stage_times_.hops = job_->hop_durations();
   }
   if (!read_result_ || job_version_.version > context_.versions.snapshot().current.version) return;
   if (now - GetReplyVersion().committed_after >= runtime::kMaxVersionAge ||

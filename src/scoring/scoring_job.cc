@@ -65,6 +65,8 @@ void ScoringJob::FinishPass(const RunningPass& running) {
   const dataflow::PassResult& result = running.pass->result();
   const RowRange rows = running.rows;
   context_.running_size -= running.size;
+  pass_start_time_ = running.pass->start_time();
+  hop_durations_ = running.pass->hop_durations();
   context_.estimator.ObserveWork(EstimateByteCount(rows.count), result.work);
   if (!result.is_over_budget) {
     std::ranges::copy(result.rows, results_.begin() + rows.begin);

@@ -39,6 +39,9 @@ class ScoringJob {
   // These require is_finished().
   const Status& status() const { return status_; }
   const std::vector<dataflow::RowResult>& results() const { return results_; }
+  // Of the pass that finished last.
+  TimePoint pass_start_time() const { return pass_start_time_; }
+  const runtime::HopDurations& hop_durations() const { return hop_durations_; }
 
   // Requires has_waiting_rows(). Router::Advance must follow.
   void StartPass(uint64_t max_size);
@@ -72,6 +75,8 @@ class ScoringJob {
   std::list<RunningPass> running_;
   Status status_;
   std::vector<dataflow::RowResult> results_;
+  TimePoint pass_start_time_;
+  runtime::HopDurations hop_durations_;
 };
 
 }  // namespace neurocut::scoring

@@ -205,6 +205,27 @@ TEST(GatewayMetricsTest, TheReplyStageStartsAfterBothTheVersionReadAndThePass) {
   }
 }
 
+TEST(GatewayMetricsTest, ThePartsOfATracedScoreAddUpToItsLatency) {
+  GatewayMetrics metrics;
+  metrics.RecordScoreStages(TimePoint(0s), TimePoint(0s),
+                            {.arrival_time = TimePoint(1s),
+                             .cut_time = TimePoint(3s),
+                             .read_end_time = TimePoint(45s),
+                             .pass_end_time = TimePoint(36s),
+                             .pass_start_time = TimePoint(6s),
+                             .hops = {4s, 5s, 6s, 7s}},
+                            TimePoint(55s));
+  const std::string text = metrics.Serialize({}, {}, TimePoint(55s), {});
+  EXPECT_THAT(text, HasSubstr("neurocut_traced_scores_total{latency=\"from_50ms\"} 1\n"));
+  EXPECT_THAT(text, HasSubstr("neurocut_traced_scores_total{latency=\"from_30ms\"} 0\n"));
+  int expected_seconds = 0;
+  for (const char* part : {"input", "batching", "pass_wait", "first_reply", "median_reply",
+                           "last_reply", "hedged_reply", "merge", "version_read", "reply"}) {
+    EXPECT_THAT(text, HasSubstr(fmt::format("{{latency=\"from_50ms\",part=\"{}\"}} {}\n", part,
+                                            ++expected_seconds)));
+  }
+}
+
 TEST_F(MonitoringTest, PageNeedsNoTokenAndExemptsNoOtherPath) {
   options.tokens = {{"secret", {.can_score = true}}};
   SocketClient client(GetEndpoint());
