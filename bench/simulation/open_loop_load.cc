@@ -159,7 +159,8 @@ void OpenLoopLoad::FillSummary(RunSummary& summary) const {
 
 // The part "client" is the time outside the gateway's event loop, including its stalls.
 void OpenLoopLoad::PrintLatencyParts() const {
-  std::vector<ScoreRecord> scores(scores_.begin() + static_cast<ptrdiff_t>(warmup_score_count_), scores_.end());
+  std::vector<ScoreRecord> scores(scores_.begin() + static_cast<ptrdiff_t>(warmup_score_count_),
+                                  scores_.end());
   std::erase_if(scores, [](const ScoreRecord& score) { return !score.is_served; });
   if (scores.empty()) return;
   std::ranges::sort(scores, std::greater(), &ScoreRecord::latency);

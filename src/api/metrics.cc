@@ -59,7 +59,7 @@ struct GatewayMetrics::State {
           .Add({});
   std::vector<RouteMetrics> routes;                  // Indexed by Operation.
   std::vector<prometheus::Histogram*> score_stages;  // Parallel to kScoreStageNames.
-  std::vector<BandMetrics> bands;  // Parallel to kLatencyBands.
+  std::vector<BandMetrics> bands;                    // Parallel to kLatencyBands.
 };
 
 GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {

@@ -123,7 +123,11 @@ void ScoreForwarder::HandleReplies(NodeId peer, const wire::ForwardedReplies& me
     } else {
       request.on_reply(runtime::ScoreReply{current,
                                            {reply.logits().begin(), reply.logits().end()},
-                                           {.arrival_time = request.arrival_time, .cut_time = call.send_time, .read_end_time = now, .pass_end_time = now, .is_forwarded = true}});
+                                           {.arrival_time = request.arrival_time,
+                                            .cut_time = call.send_time,
+                                            .read_end_time = now,
+                                            .pass_end_time = now,
+                                            .is_forwarded = true}});
     }
   }
 }
