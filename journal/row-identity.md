@@ -35,6 +35,13 @@ A run that skipped rows by id or statement gives no such proof, because the skip
 - A spreadsheet's copy of ids with over 15 digits has other valid ids, and was learned again. Normalizing ids to 15 digits would make consecutive long ids collide, so the check uses the column:
   a digit after the 15th is zero by chance with a probability of 0.1. Four such zeros and no exact long id refuse one in 10,000 tiny files of random ids. A run within a file needs 20, because each row may start one, and
   ids with zero low bits end in 0 twice as often. An empty model refuses such a file too, or the original would later be the repeat. Times in nanoseconds can look the same, hence `--assume exact-ids`.
+- That rule missed a copy with three long ids. Now a row with a long id has a *rounding key* as well: a hash of the first 15 digits, the length and the values, with one bit for "may be rounded".
+  A new row is refused if the key with the other bit is known. Both rows store the same id key, so the coordinator's check covers concurrent runs with no change, and the order of the two files does not matter.
+  The cost is a second page entry, so 4.2 million long ids are remembered. Rejected: a key of the prefix alone refuses `...440` after `...441`, and makes a lookup visit every id of a 24-digit counter.
+  In a 16-digit counter every tenth id looks rounded and neighbours may have equal values, so an id beside its neighbours counts as exact.
+  The rule on the column stays: a spreadsheet that rounds the id also rounds a 19-digit customer field in every row, and then no key matches.
+- An empty model learned the overlap of two files of one command twice. Overlapping time ranges alone are no evidence, since part files interleave, and equal rows without a time are none either.
+  An equal row with an equal time is, and so is a file that is a prefix of another. `--assume new` does not override that, because jobs beside a stream always pass it.
 - A remembered statement counted as proof, and so overrode a later statement that corrected it.
 - A search that read a source's runs just before another run's first batch, and the horizon just after it, refused a valid file. It is now repeated.
 - A query for the undone batches of a run read the pages, and so failed once they had expired. The producer query's `rolled_back_ranges` replaced it.

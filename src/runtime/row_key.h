@@ -1,6 +1,7 @@
 // The hashes by which the cluster recognizes a row of a file.
 #pragma once
 
+#include <compare>
 #include <cstddef>
 #include <cstdint>
 
@@ -8,8 +9,9 @@ namespace neurocut::runtime {
 
 // Controllers answer a query on the thread that commits steps.
 inline constexpr size_t kMaxQueriedRowKeyCount = 512;
-// A row whose numbers writers round in two ways has a key for each reading.
-inline constexpr size_t kMaxKeysPerRow = 2;
+// A row whose numbers writers round in two ways has a key for each reading. An id of over 15
+// digits adds one or two to each of those (tools/file_training/rounded_ids.h).
+inline constexpr size_t kMaxKeysPerRow = 6;
 
 // How a row compares with an earlier one. If several apply, the highest counts.
 enum class RowMatch : uint8_t {
@@ -22,6 +24,7 @@ enum class RowMatch : uint8_t {
 
 // Part of the disk format.
 struct RowKey {
+  auto operator<=>(const RowKey&) const = default;
   uint32_t GetSpellingHash() const { return static_cast<uint32_t>(content >> 32); }
   uint32_t GetValueHash() const { return static_cast<uint32_t>(content); }
 

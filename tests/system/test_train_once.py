@@ -332,3 +332,29 @@ def test_rows_between_two_stray_quotes_are_learned_or_refused(trainer):
     trainer.path.write_text('amount|fraud|memo\n1|0|"Happy\n2|1|rent\n3|0|TV 32"\n')
     result = trainer.train_file(trainer.path, check=False)
     assert (result.returncode, trainer.count_applied_rows()) == (1, 0)
+
+
+def test_copy_with_few_rounded_ids_is_not_learned_again(trainer):
+    def replace_ids(ids):
+        return ROWS[:20] + [
+            row | {"id": row_id} for row, row_id in zip(ROWS[20:23], ids, strict=True)
+        ]
+
+    long_ids = ["4111222233334441", "4555666677778882", "4999000011112223"]
+    trainer.train_rows(replace_ids(long_ids), id_column="id")
+    assert trainer.count_applied_rows() == 23
+    message = trainer.get_refusal_of_rows(replace_ids([text[:15] + "0" for text in long_ids]))
+    assert re.search("lines 22 to 24: .*rounded to 15 digits", message)
+
+
+def test_empty_model_refuses_overlapping_files_without_ids(trainer, tmp_path):
+    paths = [
+        write_table(tmp_path / "a.csv", ROWS[:60]),
+        write_table(tmp_path / "b.csv", ROWS[50:99]),
+    ]
+    options = {"label": "fraud", "time_column": "time"}
+    result = trainer.cluster.run_client("train", *paths, check=False, **options)
+    assert (result.returncode, trainer.count_applied_rows()) == (1, 0)
+    assert re.search("lines 2 to 11 of .*b.csv: .*--assume disjoint-files", result.stderr)
+    trainer.cluster.run_client("train", *paths, assume="disjoint-files", **options)
+    assert trainer.count_applied_rows() == 109

@@ -8,10 +8,6 @@ from harness.processes import run_neurocut
 from harness.workload import make_transactions
 
 
-class RepeatedRowsError(AssertionError):
-    pass
-
-
 class FalseDeclinesError(AssertionError):
     pass
 
@@ -19,35 +15,6 @@ class FalseDeclinesError(AssertionError):
 def write_rows(path, rows):
     path.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
     return path
-
-
-@pytest.mark.xfail(
-    strict=True, raises=RepeatedRowsError, reason="three trailing zeros can occur by chance"
-)
-def test_copy_with_few_rounded_ids_is_not_learned_again(start_cluster, tmp_path):
-    short_ids = [str(index) for index in range(20)]
-    long_ids = ["4111222233334441", "4555666677778882", "4999000011112223"]
-    rounded_ids = [long_id[:15] + "0" for long_id in long_ids]
-    transactions = make_transactions(1, len(short_ids) + len(long_ids))
-
-    def write_table(name, ids):
-        rows = [
-            row | {"id": row_id, "fraud": index % 2}
-            for index, (row, row_id) in enumerate(zip(transactions, ids, strict=True))
-        ]
-        return write_rows(tmp_path / name, rows)
-
-    cluster = start_cluster(servers=1)
-    options = {"label": "fraud", "id_column": "id"}
-    cluster.run_client("train", write_table("original.jsonl", short_ids + long_ids), **options)
-    assert cluster.get_gateway().get_model_state()[1] == len(transactions)
-
-    # Both a refusal and a skip of all rows would be correct.
-    copy_path = write_table("copy.jsonl", short_ids + rounded_ids)
-    cluster.run_client("train", copy_path, check=False, **options)
-    repeated_row_count = cluster.get_gateway().get_model_state()[1] - len(transactions)
-    if repeated_row_count != 0:
-        raise RepeatedRowsError(f"{repeated_row_count} rows were learned twice")
 
 
 def make_labelled_rows(seed, row_count):

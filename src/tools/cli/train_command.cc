@@ -129,7 +129,8 @@ void AddTrainCommand(CLI::App& app) {
       .add_option("--assume", options->statements,
                   "Where the cluster cannot tell which rows are new: new, learned-rows=N or "
                   "learned-until=TIME. Also corrected, which skips known ids with other values, "
-                  "and exact-ids, for long ids that only look rounded")
+                  "exact-ids, for long ids that only look rounded, and disjoint-files, for files "
+                  "whose equal rows are different events")
       ->type_name("STATEMENT")
       ->allow_extra_args(false);
   file->table.row_order = RowOrder::kFileUnlessGrouped;

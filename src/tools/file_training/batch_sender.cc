@@ -106,9 +106,11 @@ Status BatchSender::EnqueueBatch(size_t batch_index) {
   for (const uint64_t row : GetBatchRows(batch_index)) {
     RETURN_IF_ERROR(spool_.AppendJson(row, body));
     body += ',';
-    for (const runtime::RowKey key : spool_.ListKeys(row)) {
-      file_rows.add_id_keys(key.id);
-      file_rows.add_content_keys(key.content);
+    for (const KeyList& keys : {spool_.ListKeys(row), spool_.ListRoundingKeys(row)}) {
+      for (const runtime::RowKey key : keys) {
+        file_rows.add_id_keys(key.id);
+        file_rows.add_content_keys(key.content);
+      }
     }
     if (!spool_.times().empty()) {
       const EventTime time = spool_.times()[row];

@@ -91,4 +91,37 @@ StatusOr<std::vector<runtime::RowMatch>> IdMatcher::FetchLearnedMatches(
   return matches;
 }
 
+StatusOr<std::vector<uint64_t>> IdMatcher::FetchRoundingMatches(BlockingClient& client,
+                                                                const std::vector<bool>& new_rows,
+                                                                bool has_learned_ids) const {
+  std::vector<runtime::RowKey> known_keys;
+  std::vector<runtime::RowKey> queried_keys;
+  for (uint64_t row = 0; row < keys_.size(); ++row) {
+    for (const runtime::RowKey key : spool_.ListRoundingKeys(row)) {
+      known_keys.push_back(key);
+      if (new_rows[row] && has_learned_ids) queried_keys.push_back(GetCounterpartKey(key));
+    }
+  }
+  // A key is queried once, because the cluster visits every row that has it.
+  std::ranges::sort(queried_keys);
+  queried_keys.erase(std::ranges::unique(queried_keys).begin(), queried_keys.end());
+  std::vector<uint64_t> indices(queried_keys.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  ASSIGN_OR_RETURN(const auto matches, FetchRowMatches(client, queried_keys, indices));
+  for (const uint64_t index : indices) {
+    if (matches[index] == kSameRow) known_keys.push_back(queried_keys[index]);
+  }
+  std::ranges::sort(known_keys);
+  const auto has_counterpart = [&known_keys](runtime::RowKey key) {
+    return std::ranges::binary_search(known_keys, GetCounterpartKey(key));
+  };
+  std::vector<uint64_t> rows;
+  for (uint64_t row = 0; row < keys_.size(); ++row) {
+    if (new_rows[row] && std::ranges::any_of(spool_.ListRoundingKeys(row), has_counterpart)) {
+      rows.push_back(row);
+    }
+  }
+  return rows;
+}
+
 }  // namespace neurocut::tools

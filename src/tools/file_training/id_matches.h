@@ -27,6 +27,12 @@ class IdMatcher {
   StatusOr<std::vector<runtime::RowMatch>> FetchLearnedMatches(
       BlockingClient& client, const std::vector<bool>& ignored_rows) const;
 
+  // Returns the ascending indices of the `new_rows` that may be the rounded copy, or the original,
+  // of another row of the command or of a learned row (LongId::AppendRoundingKeys).
+  StatusOr<std::vector<uint64_t>> FetchRoundingMatches(BlockingClient& client,
+                                                       const std::vector<bool>& new_rows,
+                                                       bool has_learned_ids) const;
+
  private:
   const RowSpool& spool_;
   std::span<const runtime::RowKey> keys_;

@@ -61,6 +61,24 @@ Status MakeSimilarIdsError(const RowSpool& spool, const std::vector<uint64_t>& r
       spool.FormatLines(rows), api::QuoteExcerpt(spool.id_column()));
 }
 
+Status MakeRoundedIdsError(const RowSpool& spool, const std::vector<uint64_t>& rows) {
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "{}: the label, fields and time equal those of a learned row or of another line, and one of "
+      "the two ids in the column {} is the other rounded to 15 digits, as by a spreadsheet. Remove "
+      "the repeated rows, and import the column as text. Pass --assume exact-ids if these are "
+      "different events",
+      spool.FormatLines(rows), api::QuoteExcerpt(spool.id_column()));
+}
+
+Status MakeOverlappingFilesError(const RowSpool& spool, const std::vector<uint64_t>& rows) {
+  return MakeError(StatusCode::kAlreadyExists,
+                   "{}: an earlier file of this command has equal rows, so the files may overlap. "
+                   "Give an --id-column, with which repeated rows are skipped, or remove these "
+                   "lines. Pass --assume disjoint-files if they are different events",
+                   spool.FormatLines(rows));
+}
+
 Status MakeShorterCopyError(const SpooledFile& file) {
   return MakeError(StatusCode::kAlreadyExists,
                    "{} may be an older copy of a longer file with the same name and first row, of "

@@ -18,6 +18,12 @@ Status MakeChangedRowsError(const RowSpool& spool, const std::vector<uint64_t>& 
 // For rows whose match is runtime::RowMatch::kSimilarId.
 Status MakeSimilarIdsError(const RowSpool& spool, const std::vector<uint64_t>& rows);
 
+// For the result of IdMatcher::FetchRoundingMatches.
+Status MakeRoundedIdsError(const RowSpool& spool, const std::vector<uint64_t>& rows);
+
+// For the result of FindOverlappingRows.
+Status MakeOverlappingFilesError(const RowSpool& spool, const std::vector<uint64_t>& rows);
+
 // For a file with SourceHistory::has_longer_run. A statement in a recurring job cannot cover it,
 // because a later run may overtake an earlier one.
 Status MakeShorterCopyError(const SpooledFile& file);

@@ -134,13 +134,18 @@ StatusOr<RowIdentity> RowKeyHasher::HashRow(std::string_view id, const TableRow&
   id = {stripped.data(), stripped.size()};
   ASSIGN_OR_RETURN(std::string normalized_id, NormalizeId(id, buffer_));
   id = RemoveZeroFraction(id);
+  const std::array<uint64_t, 2> value_hashes = HashValues(row, time);
+  const runtime::RowKey key = {HashBytes(normalized_id),
+                               HashBytes(id) << 32 | static_cast<uint32_t>(value_hashes[0])};
+  return RowIdentity{std::move(normalized_id), key, static_cast<uint32_t>(value_hashes[1])};
+}
+
+std::array<uint64_t, 2> RowKeyHasher::HashValues(const TableRow& row,
+                                                 const std::optional<EventTime>& time) {
   readings_.fill(row.label ? "1" : "0");
   for (size_t slot = 0; slot < row.values.size(); ++slot) AppendField(slot, row.values[slot]);
   if (time) AppendText(fmt::to_string(time->first));
-  const runtime::RowKey key = {
-      HashBytes(normalized_id),
-      HashBytes(id) << 32 | static_cast<uint32_t>(HashBytes(readings_[0]))};
-  return RowIdentity{std::move(normalized_id), key, static_cast<uint32_t>(HashBytes(readings_[1]))};
+  return {HashBytes(readings_[0]), HashBytes(readings_[1])};
 }
 
 }  // namespace neurocut::tools

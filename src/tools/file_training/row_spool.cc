@@ -10,7 +10,6 @@
 #include "api/http/json_text.h"
 #include "base/bytes.h"
 #include "base/files.h"
-#include "tools/file_training/rounded_ids.h"
 #include "tools/file_training/row_identity.h"
 #include "tools/tables/cell_text.h"
 #include "tools/tables/spelling_counter.h"
@@ -54,7 +53,8 @@ Status CheckSpellings(const model::FeatureSettings& features,
 
 }  // namespace
 
-StatusOr<RowSpool> RowSpool::Create(std::string id_column, std::string time_column, int64_t now) {
+StatusOr<RowSpool> RowSpool::Create(std::string id_column, std::string time_column, int64_t now,
+                                    bool has_several_inputs) {
   if (!id_column.empty() && id_column == time_column) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the column {} cannot be both the id and the time, because formats differ in "
@@ -65,6 +65,7 @@ StatusOr<RowSpool> RowSpool::Create(std::string id_column, std::string time_colu
   spool.id_column_ = std::move(id_column);
   spool.time_column_ = std::move(time_column);
   spool.now_ = now;
+  spool.has_several_inputs_ = has_several_inputs;
   spool.json_file_.reset(OpenTemporaryFile());
   if (spool.json_file_ == nullptr) return MakeFileError();
   return spool;
@@ -97,7 +98,6 @@ Status RowSpool::AddFile(const std::string& path, const ModelDescription& model,
 Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
   const model::FeatureSettings& features = reader.options().features;
   RowKeyHasher hasher(reader.options());
-  RoundedIdDetector rounded_ids;
   std::vector<SpellingCounter> spellings(features.categorical.size() - features.timestamp_count);
   const TableRow& cells = reader.table_row();
   const auto add_location = [&](const Status& error, const std::string& column) {
@@ -121,9 +121,14 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
       const StatusOr<RowIdentity> identity =
           hasher.HashRow(get_cell(cells.ids.front()), cells, time);
       if (!identity.ok()) return add_location(identity.status(), id_column_);
-      rounded_ids.AddId(identity->normalized_id, row_count());
+      if (const LongId id = LongId::Parse(identity->normalized_id); id.is_long()) {
+        long_ids_.resize(row_count());
+        long_ids_.push_back(id);
+      }
       keys_.push_back(identity->key);
       second_value_hashes_.push_back(identity->second_value_hash);
+    } else if (time && has_several_inputs_) {
+      value_hashes_.push_back(hasher.HashValues(cells, time));
     }
     if (std::fwrite(row.json.data(), row.json.size(), 1, json_file_.get()) != 1) {
       return MakeFileError();
@@ -142,19 +147,29 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
     file.may_be_truncated = cells.may_be_truncated;
   }
   file.end = row_count();
-  file.rounded_id_row = rounded_ids.FindRoundedRow();
+  const auto long_ids = std::span(long_ids_).subspan(std::min(file.begin, long_ids_.size()));
+  if (const auto index = FindRoundedRun(long_ids)) file.rounded_id_row = file.begin + *index;
+  MarkCounterIdsAsExact(long_ids);
   file.spelling_error = CheckSpellings(
       features, spellings, {file.row_count() - file.positive_count, file.positive_count});
   return OkStatus();
 }
 
-absl::InlinedVector<runtime::RowKey, runtime::kMaxKeysPerRow> RowSpool::ListKeys(
-    uint64_t row_index) const {
+KeyList RowSpool::ListKeys(uint64_t row_index) const {
   if (keys_.empty()) return {};
   const runtime::RowKey key = keys_[row_index];
   const uint32_t value_hash = second_value_hashes_[row_index];
   if (value_hash == key.GetValueHash()) return {key};
   return {key, runtime::RowKey{key.id, uint64_t{key.GetSpellingHash()} << 32 | value_hash}};
+}
+
+KeyList RowSpool::ListRoundingKeys(uint64_t row_index) const {
+  KeyList keys;
+  if (row_index >= long_ids_.size()) return keys;
+  for (const runtime::RowKey key : ListKeys(row_index)) {
+    long_ids_[row_index].AppendRoundingKeys(key.GetValueHash(), keys);
+  }
+  return keys;
 }
 
 Status RowSpool::AppendJson(uint64_t row_index, std::string& output) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
+#include <array>
 #include <cstdint>
 #include <cstdio>
 #include <memory>
@@ -13,6 +12,7 @@
 
 #include "runtime/row_key.h"
 #include "tools/file_training/event_time.h"
+#include "tools/file_training/rounded_ids.h"
 #include "tools/tables/request_rows.h"
 
 namespace neurocut::tools {
@@ -28,7 +28,7 @@ struct SpooledFile {
   uint64_t positive_count = 0;
   bool may_be_truncated = false;           // That of its last TableRow.
   Status spelling_error;                   // See SpellingCounter.
-  std::optional<uint64_t> rounded_id_row;  // See RoundedIdDetector.
+  std::optional<uint64_t> rounded_id_row;  // See FindRoundedRun.
 };
 
 // A validated copy of all rows of a command's inputs, in an unnamed temporary file. It lets a pipe
@@ -38,7 +38,8 @@ class RowSpool {
  public:
   // Either column may be empty, and they must differ. Times after `now`, in Unix seconds, are
   // errors.
-  static StatusOr<RowSpool> Create(std::string id_column, std::string time_column, int64_t now);
+  static StatusOr<RowSpool> Create(std::string id_column, std::string time_column, int64_t now,
+                                   bool has_several_inputs);
 
   // Reads the input to its end, and reports its summary. One without rows is an error, or is left
   // out of files() with options.accepts_empty_input.
@@ -56,7 +57,13 @@ class RowSpool {
   std::span<const EventTime> times() const { return times_; }
 
   // One key for each reading of the row's numbers. The first is that in keys().
-  absl::InlinedVector<runtime::RowKey, runtime::kMaxKeysPerRow> ListKeys(uint64_t row_index) const;
+  KeyList ListKeys(uint64_t row_index) const;
+  // LongId::AppendRoundingKeys for each reading.
+  KeyList ListRoundingKeys(uint64_t row_index) const;
+  // RowKeyHasher::HashValues. Empty unless there are times, no ids, and several inputs.
+  std::span<const uint64_t> ListValueHashes(uint64_t row_index) const {
+    return value_hashes_.empty() ? std::span<const uint64_t>() : value_hashes_[row_index];
+  }
   bool GetLabel(uint64_t row_index) const { return labels_[row_index]; }
   uint64_t GetLineNumber(uint64_t row_index) const { return line_numbers_[row_index]; }
   // Of the text and labels of the first `row_count` rows of `file`, which has at least that many.
@@ -84,6 +91,7 @@ class RowSpool {
   std::string id_column_;
   std::string time_column_;
   int64_t now_ = 0;
+  bool has_several_inputs_ = false;
   std::string_view request_key_;
   std::vector<SpooledFile> files_;
   std::unique_ptr<std::FILE, FileCloser> json_file_;
@@ -95,6 +103,8 @@ class RowSpool {
   std::vector<uint64_t> prefix_hashes_;
   std::vector<runtime::RowKey> keys_;
   std::vector<uint32_t> second_value_hashes_;
+  std::vector<LongId> long_ids_;  // It ends with the last id that is long.
+  std::vector<std::array<uint64_t, 2>> value_hashes_;
   std::vector<EventTime> times_;
 };
 

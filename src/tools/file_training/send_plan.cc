@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "tools/file_training/cluster_queries.h"
+#include "tools/file_training/file_overlaps.h"
 #include "tools/file_training/refusals.h"
 
 namespace neurocut::tools {
@@ -34,8 +35,10 @@ class Planner {
   StatusOr<SendPlan> MakePlan() {
     RETURN_IF_ERROR(SkipHandledRows());
     RETURN_IF_ERROR(SkipKnownIds());
+    RETURN_IF_ERROR(CheckRoundedIds());
     // This follows the search for ids, so it covers each id that has expired before or during it.
     RETURN_IF_ERROR(ProveRowsAreNew());
+    RETURN_IF_ERROR(CheckFilesAreDisjoint());
     ListNewRows();
     return std::move(plan_);
   }
@@ -117,6 +120,19 @@ class Planner {
     AddNote("whose id is known with other values", changed_rows);
     AddNote("whose id is known in another spelling", similar_rows);
     return OkStatus();
+  }
+
+  Status CheckRoundedIds() {
+    if (options_.statements.are_ids_exact) return OkStatus();
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> rows,
+                     ids_.FetchRoundingMatches(client_, new_rows_, options_.has_learned_ids));
+    return rows.empty() ? OkStatus() : MakeRoundedIdsError(spool_, rows);
+  }
+
+  Status CheckFilesAreDisjoint() const {
+    if (!spool_.id_column().empty() || options_.statements.are_files_disjoint) return OkStatus();
+    const std::vector<uint64_t> rows = FindOverlappingRows(spool_, new_rows_);
+    return rows.empty() ? OkStatus() : MakeOverlappingFilesError(spool_, rows);
   }
 
   // Of all learned rows, or only of those that other commands have added since `run` searched.

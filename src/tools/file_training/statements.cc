@@ -17,6 +17,10 @@ Status AddStatement(const std::string& text, int64_t now, Statements& statements
     statements.are_ids_exact = true;
     return OkStatus();
   }
+  if (text == "disjoint-files") {
+    statements.are_files_disjoint = true;
+    return OkStatus();
+  }
   if (statements.DeclaresNewRows()) {
     return absl::InvalidArgumentError("give only one of new, learned-rows and learned-until");
   }
@@ -29,7 +33,7 @@ Status AddStatement(const std::string& text, int64_t now, Statements& statements
   } else if (!text.starts_with("learned-rows=") ||
              !absl::SimpleAtoi(value, &statements.learned_row_count.emplace())) {
     return absl::InvalidArgumentError(
-        "expected new, corrected, exact-ids, learned-rows=N or learned-until=TIME");
+        "expected new, corrected, exact-ids, disjoint-files, learned-rows=N or learned-until=TIME");
   }
   return OkStatus();
 }

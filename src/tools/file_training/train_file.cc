@@ -200,8 +200,8 @@ StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription
   if (statements.learned_until && time_column.empty()) {
     return absl::InvalidArgumentError("--assume learned-until requires --time-column");
   }
-  ASSIGN_OR_RETURN(RowSpool spool,
-                   RowSpool::Create(std::move(id_column), std::move(time_column), now));
+  ASSIGN_OR_RETURN(RowSpool spool, RowSpool::Create(std::move(id_column), std::move(time_column),
+                                                    now, options.paths.size() > 1));
   TableOptions table = options.table;
   table.accepts_empty_input = options.paths.size() > 1;  // Spark writes empty part files.
   for (const std::string& path : options.paths) {

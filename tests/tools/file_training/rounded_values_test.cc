@@ -76,6 +76,73 @@ TEST_F(RoundedValuesTest, CopyWithFifteenDigitIdsIsRefused) {
   ExpectOnlyLearned(learned_events);
 }
 
+TEST_F(RoundedValuesTest, SingleRoundedIdIsRefusedInEitherOrderAndWithinAFile) {
+  const std::vector<std::pair<std::string, std::string>> id_pairs = {
+      {"4111222233334441", "4111222233334440"},
+      {"4111222233334447", "4111222233334450"},
+      {"-41112222333344412", "-41112222333344400"},
+      {"9999999999999996", "10000000000000000"}};
+  for (const auto& [exact_id, rounded_id] : id_pairs) {
+    for (const bool is_copy_first : {false, true}) {
+      service.RollBack(0);
+      Events first = MakeEvents(5);
+      Events second = first;
+      first[2].id = is_copy_first ? rounded_id : exact_id;
+      second[2].id = is_copy_first ? exact_id : rounded_id;
+      Events concatenated = first;
+      concatenated.push_back(second[2]);
+      EXPECT_THAT(GetRefusal("c.csv", concatenated, {.id_column = "id"}),
+                  testing::ContainsRegex("^lines 4, 7: .*15 digits.*--assume exact-ids"));
+      ASSERT_EQ(Train("a.csv", first, {.id_column = "id"}), OkStatus());
+      EXPECT_THAT(GetRefusal("b.jsonl", second, {.statements = {"new", "corrected"}}),
+                  testing::ContainsRegex("^line 4: .*15 digits.*--assume exact-ids"));
+      ExpectOnlyLearned(first);
+      ASSERT_EQ(Train("b.jsonl", second, {.statements = {"exact-ids"}}), OkStatus());
+      ExpectOnlyLearned(concatenated);
+    }
+  }
+}
+
+TEST_F(RoundedValuesTest, RoundedCopyThatIsLearnedDuringARunStopsIt) {
+  Events events = MakeEvents(30);
+  Events copy = Slice(events, 25, 26);
+  events[25].id = "4111222233334441";
+  copy[0].id = RoundId(events[25].id);
+  TrainOptions options = {.id_column = "id", .max_rows_in_flight = 10};
+  int countdown = 1;
+  options.on_progress = [&](const TrainSummary&) {
+    if (countdown-- != 0) return;
+    EXPECT_EQ(Train("b.csv", copy), OkStatus());
+  };
+  EXPECT_THAT(GetMessage(Train("a.csv", events, options)), HasSubstr("line 27: the label"));
+  Events learned_events = Slice(events, 0, 20);
+  learned_events.push_back(copy[0]);
+  ExpectOnlyLearned(learned_events);
+}
+
+TEST_F(RoundedValuesTest, ExactIdsWithACommonPrefixAreLearned) {
+  // Each file has one row, so that only its values show that an id with zeros is no copy.
+  Events events = MakeEvents(22);
+  for (size_t index = 0; index < events.size(); ++index) {
+    events[index].id = fmt::to_string(4'111'222'233'334'461 - index);
+    ASSERT_EQ(Train("a.csv", Slice(events, index, index + 1), {.id_column = "id"}), OkStatus());
+  }
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(RoundedValuesTest, CounterOfLongIdsWithEqualValuesIsLearned) {
+  for (const size_t first_id : {size_t{4'000'000'000'000'000}, size_t{4'000'000'000'005'001},
+                                size_t{1'800'000'000'000'009'503}}) {
+    for (const size_t offset : {1000, 0}) {
+      std::string rows;
+      for (size_t index = 0; index < 1000; ++index) {
+        rows += FormatRow(first_id + offset + index, "1", index % 3 == 0);
+      }
+      EXPECT_EQ(TrainRows(rows).value().applied_row_count, 1000);
+    }
+  }
+}
+
 TEST_F(RoundedValuesTest, IdsThatOnlyLookRoundedPassWithAStatement) {
   Events events = MakeEvents(20);
   for (Event& event : events) event.id = fmt::format("{}000000000", event.time);
@@ -87,16 +154,17 @@ TEST_F(RoundedValuesTest, IdsThatOnlyLookRoundedPassWithAStatement) {
 }
 
 TEST_F(RoundedValuesTest, OrdinaryIdsDoNotLookRounded) {
-  std::array<RoundedIdDetector, 5> detectors;
+  std::array<std::vector<LongId>, 5> columns;
   for (uint64_t index = 0; index < 200'000; ++index) {
     const std::array ids = {fmt::to_string(1'000'000'000'000'000'000 + index),
                             fmt::to_string(random.DrawBelow(10'000'000'000'000'000)),
                             fmt::to_string(random.DrawBelow(uint64_t{1} << 41) << 22),
                             fmt::format("{:020}", index * 100'000),
                             fmt::format("tx{}0000000000000000", index)};
-    for (size_t slot = 0; slot < ids.size(); ++slot) detectors[slot].AddId(ids[slot], index);
+    for (size_t slot = 0; slot < ids.size(); ++slot)
+      columns[slot].push_back(LongId::Parse(ids[slot]));
   }
-  for (const RoundedIdDetector& detector : detectors) EXPECT_FALSE(detector.FindRoundedRow());
+  for (const std::vector<LongId>& column : columns) EXPECT_FALSE(FindRoundedRun(column));
 }
 
 TEST_F(RoundedValuesTest, EachReadingOfATinyFloat32IsTheSameRow) {
@@ -117,12 +185,12 @@ TEST_F(RoundedValuesTest, EachReadingOfATinyFloat32IsTheSameRow) {
   EXPECT_EQ(TrainRows(texts[2]).value().applied_row_count, 300);
 }
 
-TEST(RowKeyCountTest, BatchHasOneOrTwoKeysForEachRow) {
+TEST(RowKeyCountTest, BatchHasOneToSixKeysForEachRow) {
   wire::FileRows rows;
   rows.set_run(1);
   rows.set_source(1);
   rows.set_id_column("id");
-  for (const int key_count : {999, 1000, 2000, 2001}) {
+  for (const int key_count : {999, 1000, 6000, 6001}) {
     rows.mutable_id_keys()->Resize(key_count, 1);
     rows.mutable_content_keys()->Resize(key_count, 1);
     const std::string text = absl::Base64Escape(rows.SerializeAsString());

@@ -346,6 +346,36 @@ TEST_F(TrainContractTest, EmptinessIsJudgedOnceForSeveralFiles) {
   EXPECT_EQ(service.GetAppliedLogits(), expected);
 }
 
+TEST_F(TrainContractTest, EmptyModelRefusesFilesThatShareRowsAndTimes) {
+  const std::vector<std::string> paths = {WriteFile("a.csv", Slice(events, 0, 60)),
+                                          WriteFile("b.jsonl", Slice(events, 58, 100))};
+  TrainOptions options = {.time_column = "time", .statements = {"new"}};
+  EXPECT_THAT(GetMessage(TrainPaths(paths, options).status()),
+              testing::ContainsRegex("^lines 2 to 3 of .*b.jsonl: .*--assume disjoint-files"));
+  ExpectOnlyLearned({});
+  options.statements = {"disjoint-files"};
+  EXPECT_EQ(TrainPaths(paths, options).value().applied_row_count, 102);
+}
+
+TEST_F(TrainContractTest, EmptyModelTakesDisjointFilesWithInterleavedTimes) {
+  std::array<Events, 2> parts;
+  for (size_t index = 0; index < events.size(); ++index) parts[index % 2].push_back(events[index]);
+  const std::vector<std::string> paths = {
+      WriteFile("a.csv", parts[0]), WriteFile("b.csv", parts[1]), WriteFile("copy.csv", parts[0])};
+  ASSERT_EQ(TrainPaths(paths, with_times).status(), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(TrainContractTest, EmptyModelRefusesAFileBesideItsPrefix) {
+  const std::string whole = WriteFile("a.csv", events);
+  const std::string prefix = WriteFile("b.csv", Slice(events, 0, 30));
+  for (const auto& paths : {std::vector{whole, prefix}, std::vector{prefix, whole}}) {
+    EXPECT_THAT(TrainPaths(paths).status(),
+                api::IsError(kAlreadyExists, "lines 2 to 31 of " + paths[1]));
+  }
+  ExpectOnlyLearned({});
+}
+
 TEST_F(TrainContractTest, EachFileOfACommandMovesTheHorizonForTheNext) {
   ASSERT_EQ(Train("a.csv", Slice(events, 0, 30), with_times), OkStatus());
   const std::string first = WriteFile("b.csv", Slice(events, 30, 60));
