@@ -85,7 +85,7 @@ bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& hea
   acceptances_.ObserveReport(controller, heartbeat.accepted_loss(), heartbeat.head().version());
   reported_epoch_ = std::max(reported_epoch_, Epoch(heartbeat.accepted_loss().epoch()));
   const HistoryRelation relation = lineage_.CompareHeartbeat(controller, heartbeat);
-  WarnIfStillUnknown(controller, relation);
+  ObserveRelation(controller, heartbeat, relation);
   if (!CheckAcceptedLoss(controller, heartbeat, relation)) return false;
   ObserveAcceptedLoss(heartbeat.accepted_loss());
   if (heartbeat.accepted_loss().epoch() < accepted_loss_.epoch()) return false;
@@ -94,8 +94,7 @@ bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& hea
     SetLostCommit(heartbeat.lost_commit());
   }
   if (relation == HistoryRelation::kSame) {
-    // An unconfirmed controller withholds both.
-    has_confirmed_peer_ |= heartbeat.has_durable_version() || heartbeat.has_lost_coordinator();
+    has_confirmed_peer_ |= IsSenderConfirmed(heartbeat);
     return true;
   }
   const wire::Record* head = log_.head();
@@ -165,26 +164,6 @@ bool HistoryGuard::HaveMostNodesAccepted(const wire::AcceptedLoss& loss) const {
   return 2 * count > topology.node_count() - topology.controller_count;
 }
 
-void HistoryGuard::WarnIfStillUnknown(NodeId controller, HistoryRelation relation) {
-  if (relation != HistoryRelation::kUnknown) {
-    warning_times_.erase(controller);
-    return;
-  }
-  const TimePoint now = environment_.GetTime();
-  TimePoint& warning_time =
-      warning_times_.try_emplace(controller, now + environment_.tuning().stability_window)
-          .first->second;
-  if (now < warning_time) return;
-  warning_time = kDistantFuture;
-  environment_.Log(
-      runtime::Severity::kWarning,
-      fmt::format(
-          "ignoring {}: no full lineage shows yet that its log and this one have the same history. "
-          "A controller that has missed {} elections, or {} under an earlier release, needs an "
-          "empty data directory",
-          environment_.topology().GetName(controller), kMaxFullLineageSize, kMaxLineageSize));
-}
-
 void HistoryGuard::ObserveAcceptedLoss(const wire::AcceptedLoss& loss) {
   if (loss.epoch() <= accepted_loss_.epoch()) return;
   const wire::Record* head = log_.head();
@@ -237,6 +216,11 @@ bool HistoryGuard::CheckClaim(NodeId node, const Claim& claim) {
   return false;
 }
 
+// An unconfirmed controller withholds both fields.
+bool HistoryGuard::IsSenderConfirmed(const wire::Heartbeat& heartbeat) {
+  return heartbeat.has_durable_version() || heartbeat.has_lost_coordinator();
+}
+
 uint64_t HistoryGuard::GetVersion(const Claim& claim) {
   return std::visit([](const auto& id) { return id.version(); }, claim);
 }
@@ -247,8 +231,22 @@ HistoryGuard::Claim HistoryGuard::GetClaim(const wire::LostCommit& lost_commit) 
 
 bool HistoryGuard::PrecedesAcceptedLoss(const Claim& claim) const {
   const auto* id = std::get_if<wire::RecordId>(&claim);
-  return id != nullptr ? ReplacesAcceptance(accepted_loss_, id->accepted_loss())
-                       : std::get<wire::StateId>(claim).attempt().epoch() < accepted_loss_.epoch();
+  if (id == nullptr)
+    return std::get<wire::StateId>(claim).attempt().epoch() < accepted_loss_.epoch();
+  // An acceptance from before log format 5 does not list its ancestors.
+  return ReplacesAcceptance(accepted_loss_, id->accepted_loss()) ||
+         (id->accepted_loss().epoch() < accepted_loss_.epoch() && HasAcceptanceInHistory(*id));
+}
+
+bool HistoryGuard::HasAcceptanceInHistory(const wire::RecordId& id) const {
+  if (id.epoch_id() == 0 || id.version() < id.accepted_loss().first_version() ||
+      accepted_loss_.first_version() == 0) {
+    return false;
+  }
+  // The own acceptance may have given up the end of that epoch.
+  wire::VersionId kept_id = MakeVersionId(id);
+  kept_id.set_version(std::min(id.version(), accepted_loss_.first_version() - 1));
+  return lineage_.IsInHistory(kept_id);
 }
 
 bool HistoryGuard::IsAheadOfLog(const Claim& claim) const {
@@ -266,7 +264,7 @@ bool HistoryGuard::ContradictsLog(const Claim& claim) const {
 bool HistoryGuard::ContradictsLog(const wire::RecordId& id) const {
   if (id.accepted_loss().cluster_id() != accepted_loss_.cluster_id()) return true;
   if (!id.has_hash()) return false;
-  if (const std::optional<uint64_t> hash = log_.FindHash(Version(id.version()))) {
+  if (const std::optional<uint64_t> hash = lineage_.FindHash(id.version())) {
     return *hash != id.hash();
   }
   const wire::EpochStart* start = lineage_.FindEpochStartInLog(id.version());
@@ -285,11 +283,13 @@ bool HistoryGuard::IsResolved(const Claim& claim) const {
   return PrecedesAcceptedLoss(claim) || (!IsAheadOfLog(claim) && !ContradictsLog(claim));
 }
 
-// Other controllers matter only for a decision between histories, or about copied directories.
+// Other controllers matter only for a decision between histories, about copied directories, or at
+// the upgrade of a log without lineages.
 bool HistoryGuard::HaveAllNodesReported() const {
   const runtime::Topology& topology = environment_.topology();
   const bool needs_controllers = !options_.accepted_cluster_id.empty() ||
-                                 std::ranges::count(origins_, wire::COPIED_DIRECTORY) > 0;
+                                 std::ranges::count(origins_, wire::COPIED_DIRECTORY) > 0 ||
+                                 (log_.head() != nullptr && PredatesLineages(*log_.head()));
   for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
     if (node == environment_.self() || IsReporting(node)) continue;
     if (needs_controllers || topology.GetRole(node) != runtime::Role::kController) return false;
@@ -317,7 +317,7 @@ void HistoryGuard::Advance(bool has_recent_commit) {
   is_confirmed_ |= has_recent_commit;
   SetStartRefused(has_checked_nodes_ && NeedsOperator() && !is_acceptance_requested());
   if (has_pending_claims()) return ReadRegisterIfDue();
-  is_confirmed_ |= has_checked_nodes_ && !NeedsOperator();
+  is_confirmed_ |= has_checked_nodes_ && !NeedsOperator() && !FindBlockingPeer(0s);
 }
 
 // Every claim was committed before it arrived, so a read that starts later must reach its version.

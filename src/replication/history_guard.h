@@ -38,7 +38,8 @@ struct HistoryOptions {
 // in the log's directory. It stands until the log has the commit, or an operator accepts the loss.
 //
 // Putting back every disk leaves no proof. So a controller that cannot join a confirmed one also
-// stops if most controllers' directories are copies, or if a requested acceptance has no effect.
+// stops if most controllers' directories are copies, or if a requested acceptance has no effect, or
+// if nothing shows that its head and a peer's, which both predate lineages, are of one history.
 class HistoryGuard {
  public:
   // The reference arguments must outlive this object. Blocks while it reads a stored failure.
@@ -49,7 +50,7 @@ class HistoryGuard {
   // Present while commits are known to be lost.
   const std::optional<wire::LostCommit>& lost_commit() const { return lost_commit_; }
   // Whether commits are lost, or this start needs a decision of the operator.
-  bool is_stopped() const { return lost_commit_ || is_start_refused_; }
+  bool is_stopped() const { return lost_commit_ || is_start_refused_ || FindRefusedPeer(); }
   // The cause and the remedies. Requires is_stopped().
   std::string DescribeStop() const;
   // The id that an acceptance must name. It is that of the latest accepted loss that any node
@@ -98,10 +99,20 @@ class HistoryGuard {
     Claim claim;
     TimePoint arrival_time;
   };
+  // A controller whose last heartbeats gave HistoryRelation::kUnknown.
+  struct IncomparablePeer {
+    TimePoint start_time;
+    uint64_t head_version = 0;
+    bool is_upgrading = false;  // Its head predates lineages, and it is unconfirmed.
+    bool has_warned = false;
+  };
 
+  static bool IsSenderConfirmed(const wire::Heartbeat& heartbeat);
   static uint64_t GetVersion(const Claim& claim);
   static Claim GetClaim(const wire::LostCommit& lost_commit);
   bool PrecedesAcceptedLoss(const Claim& claim) const;
+  // Whether the log's history has the epoch of `id`, and that epoch follows its acceptance.
+  bool HasAcceptanceInHistory(const wire::RecordId& id) const;
   bool IsAheadOfLog(const Claim& claim) const;
   bool ContradictsLog(const Claim& claim) const;
   bool ContradictsLog(const wire::RecordId& id) const;
@@ -130,7 +141,14 @@ class HistoryGuard {
   bool IsLogExcluded(const wire::AcceptedLoss& loss, HistoryRelation relation) const;
   // Whether more than half of all servers and gateways report `loss` at present.
   bool HaveMostNodesAccepted(const wire::AcceptedLoss& loss) const;
-  void WarnIfStillUnknown(NodeId controller, HistoryRelation relation);
+  void ObserveRelation(NodeId controller, const wire::Heartbeat& heartbeat,
+                       HistoryRelation relation);
+  // A controller that prevents the first confirmation after an upgrade, and has been incomparable
+  // for at least `min_duration`.
+  std::optional<NodeId> FindBlockingPeer(Duration min_duration) const;
+  // One that has had the time to answer with its ancestors' hashes.
+  std::optional<NodeId> FindRefusedPeer() const;
+  std::string DescribeIncomparablePeer(NodeId controller) const;
   void ReadRegisterIfDue();
   void Fail(NodeId witness, const Claim& claim, std::string_view difference);
   void SetLostCommit(std::optional<wire::LostCommit> lost_commit);
@@ -156,7 +174,7 @@ class HistoryGuard {
   std::optional<TimePoint> confirmation_deadline_;
   std::vector<TimePoint> check_times_;             // For each node.
   std::map<NodeId, PendingClaim> pending_claims_;  // The earliest of each node.
-  std::map<NodeId, TimePoint> warning_times_;      // Of controllers with kUnknown.
+  std::map<NodeId, IncomparablePeer> incomparable_peers_;
   std::map<NodeId, bool> is_excluded_by_peer_;     // IsLogExcluded, for its last heartbeat.
   std::vector<std::string> reported_cluster_ids_;  // Of each server's and gateway's accepted loss.
   std::vector<wire::DirectoryOrigin> origins_;     // By controller index.

@@ -13,6 +13,9 @@ std::string DescribeWrongAcceptedId(std::string_view accepted_id, std::string_vi
 }
 
 std::string HistoryGuard::DescribeStop() const {
+  if (const std::optional<NodeId> peer = FindRefusedPeer(); peer && !lost_commit_) {
+    return DescribeIncomparablePeer(*peer);
+  }
   const std::string present_id = GetPresentClusterId();
   const std::string own_id = GetPublicClusterId(options_.cluster_id, accepted_loss_);
   std::string cause;
@@ -20,8 +23,8 @@ std::string HistoryGuard::DescribeStop() const {
     cause = fmt::format("the controllers have lost commits: {}. ", lost_commit_->error());
   } else if (incomparable_version_) {
     cause = fmt::format(
-        "the controllers have lost commits: etcd has version {}, which is too many elections ahead "
-        "of their logs to compare. ",
+        "the controllers have lost commits: etcd has version {}, which is too many elections away "
+        "from their logs to compare. ",
         *incomparable_version_);
   } else if (options_.accepted_cluster_id.empty()) {
     return DescribeCopiedDirectories(present_id);
@@ -47,6 +50,58 @@ std::string HistoryGuard::DescribeStop() const {
   }
   return fmt::format("{} {}, but the only reported history is {}; omit the option",
                      kWrongKeptIdPrefix, options_.kept_cluster_id, own_id);
+}
+
+std::string HistoryGuard::DescribeIncomparablePeer(NodeId controller) const {
+  const runtime::Topology& topology = environment_.topology();
+  return fmt::format(
+      "the log of {} ends at version {} and that of {} at version {}, and release 69dee94 stored "
+      "nothing that shows them to be one history. The cluster has stopped. Find the controller "
+      "that was down when that release last ran, move its data directory away, and start it with "
+      "an empty one; see \"Lost commits\" in docs/operations.md",
+      topology.GetName(environment_.self()), log_.head()->version(), topology.GetName(controller),
+      incomparable_peers_.at(controller).head_version);
+}
+
+void HistoryGuard::ObserveRelation(NodeId controller, const wire::Heartbeat& heartbeat,
+                                   HistoryRelation relation) {
+  if (relation != HistoryRelation::kUnknown) {
+    incomparable_peers_.erase(controller);
+    return;
+  }
+  const TimePoint now = environment_.GetTime();
+  IncomparablePeer& peer = incomparable_peers_.try_emplace(controller, now).first->second;
+  peer.head_version = heartbeat.head().version();
+  peer.is_upgrading = PredatesLineages(heartbeat.head()) && !IsSenderConfirmed(heartbeat);
+  const bool is_refused = FindRefusedPeer() == controller;
+  if (!is_refused && now - peer.start_time < environment_.tuning().stability_window) return;
+  if (std::exchange(peer.has_warned, true)) return;
+  environment_.Log(
+      runtime::Severity::kWarning,
+      is_refused
+          ? DescribeIncomparablePeer(controller)
+          : fmt::format("ignoring {}: no full lineage shows yet that its log and this one have the "
+                        "same history. A controller that has missed {} elections, {} under release "
+                        "d6211c7, or one under 69dee94, needs an empty data directory",
+                        environment_.topology().GetName(controller), kMaxFullLineageSize,
+                        kMaxLineageSize));
+}
+
+// An empty controller copies the first head that it gets, so a majority does not show which history
+// is the present one. Once the cluster runs, an old disk must not stop it, and is only ignored.
+std::optional<NodeId> HistoryGuard::FindBlockingPeer(Duration min_duration) const {
+  if (is_confirmed_ || has_confirmed_peer_) return std::nullopt;
+  for (const auto& [controller, peer] : incomparable_peers_) {
+    if (peer.is_upgrading && PredatesLineages(*log_.head()) && IsReporting(controller) &&
+        environment_.GetTime() - peer.start_time >= min_duration) {
+      return controller;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<NodeId> HistoryGuard::FindRefusedPeer() const {
+  return FindBlockingPeer(environment_.tuning().GetStatusTimeout(environment_.topology()));
 }
 
 std::string HistoryGuard::GetPresentClusterId() const {

@@ -10,10 +10,6 @@ namespace {
 constexpr uint64_t kMaxAttemptCount = uint64_t{1}
                                       << 40;  // Of one epoch: 34 years at 1,000 a second.
 
-uint64_t GetMinListedEpoch(const wire::AcceptedLoss& loss) {
-  return loss.has_min_listed_epoch() ? loss.min_listed_epoch() : loss.epoch();
-}
-
 bool ListsClusterId(const wire::AcceptedLoss& loss, const std::string& cluster_id) {
   return std::ranges::count(loss.replaced_cluster_ids(), cluster_id) > 0;
 }
@@ -46,6 +42,22 @@ void AppendEpochStart(uint64_t epoch_id, wire::Record& record) {
   start.set_epoch(record.epoch());
   start.set_version(record.version());
   start.set_id(epoch_id);
+}
+
+// An absent record has the epoch 0.
+bool PredatesLineages(const wire::Record& record) {
+  return record.epoch() != 0 && record.lineage().empty();
+}
+
+uint64_t DeriveEpochId(const runtime::Topology& topology, const wire::Record& record) {
+  const int count = std::min<int>(topology.controller_count, record.timestamps_size());
+  for (int index = 0; index < count; ++index) {
+    const uint64_t incarnation = record.timestamps(index).incarnation();
+    if (topology.GetController(index) == NodeId(record.coordinator()) && incarnation != 0) {
+      return incarnation + record.epoch();
+    }
+  }
+  return 0;
 }
 
 // The sum stays below runtime::kDivergedStateBit.
@@ -102,12 +114,10 @@ bool IsAcceptedAsLost(const wire::AcceptedLoss& loss, uint64_t epoch, uint64_t v
 
 bool ReplacesAcceptance(const wire::AcceptedLoss& loss, const wire::AcceptedLoss& other) {
   return other.epoch() < loss.epoch() &&
-         (other.epoch() == 0 || other.epoch() < GetMinListedEpoch(loss) ||
-          ListsClusterId(loss, other.cluster_id()));
+         (other.epoch() == 0 || ListsClusterId(loss, other.cluster_id()));
 }
 
 void AddReplacedAcceptance(const wire::AcceptedLoss& other, wire::AcceptedLoss& loss) {
-  loss.set_min_listed_epoch(std::max(loss.min_listed_epoch(), GetMinListedEpoch(other)));
   const auto add_id = [&loss](const std::string& cluster_id) {
     if (!ListsClusterId(loss, cluster_id)) loss.add_replaced_cluster_ids(cluster_id);
   };

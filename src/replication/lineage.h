@@ -11,6 +11,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "runtime/topology.h"
 #include "wire/messages.pb.h"
 
 namespace neurocut::replication {
@@ -28,6 +29,13 @@ wire::VersionId MakeVersionId(const wire::RecordId& record_id);
 
 // Marks `record`, whose version and epoch are set, as the first of its epoch.
 void AppendEpochStart(uint64_t epoch_id, wire::Record& record);
+
+// Whether `record` was committed by release 69dee94, which wrote no lineages.
+bool PredatesLineages(const wire::Record& record);
+
+// An id of the epoch of a record that predates lineages. It includes the random incarnation of the
+// coordinator's process, so two histories never share it. 0 if `record` lacks that incarnation.
+uint64_t DeriveEpochId(const runtime::Topology& topology, const wire::Record& record);
 
 // The attempt numbers of an epoch count up from this value, so that two histories never give one id
 // to different states.
@@ -59,8 +67,8 @@ bool IsOfAnotherEpoch(const wire::Record& record, const wire::RecordId& id);
 // Whether what `epoch` committed at `version` came after the history that `loss` has kept.
 bool IsAcceptedAsLost(const wire::AcceptedLoss& loss, uint64_t epoch, uint64_t version);
 
-// Whether `loss` follows `other`, or has given up its history. A lower epoch alone does not show
-// that: `other` may have been accepted later, on a backup from before `loss`.
+// Whether `loss` is known to follow `other`, or to have given up its history. A lower epoch does
+// not show that: `other` may have been accepted later, on a backup from before `loss`.
 bool ReplacesAcceptance(const wire::AcceptedLoss& loss, const wire::AcceptedLoss& other);
 
 // Records in `loss` that it replaces `other`, and every acceptance that `other` replaces.

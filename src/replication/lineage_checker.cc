@@ -13,6 +13,10 @@ HistoryRelation CompareEpochIds(uint64_t left_id, uint64_t right_id) {
   return left_id == 0 || right_id == 0 ? HistoryRelation::kUnknown : HistoryRelation::kDiverged;
 }
 
+HistoryRelation CompareHashes(uint64_t left_hash, uint64_t right_hash) {
+  return left_hash == right_hash ? HistoryRelation::kSame : HistoryRelation::kDiverged;
+}
+
 // Returns nullptr unless a full lineage has passed `version`. A snapshot that lacks pages counts,
 // because only the peer that is being compared may have them.
 const Lineage* FindFullLineage(const LogReplica& log, uint64_t version) {
@@ -29,6 +33,11 @@ const wire::EpochStart* LineageChecker::FindEpochStartInLog(uint64_t version) co
       FindEpochStart(*log_.FindRecordAtOrAfter(Version(version)), version);
   const Lineage* lineage = FindFullLineage(log_, version);
   return start != nullptr || lineage == nullptr ? start : FindEpochStart(*lineage, version);
+}
+
+std::optional<uint64_t> LineageChecker::FindHash(uint64_t version) const {
+  const wire::Record* next = log_.FindRecord(Version(version).GetNext());
+  return next != nullptr ? next->previous_record_hash() : log_.FindHash(Version(version));
 }
 
 std::optional<uint64_t> LineageChecker::FindEpochId(uint64_t version) const {
@@ -50,6 +59,13 @@ HistoryRelation LineageChecker::CompareRecord(const wire::Record& record) const 
 HistoryRelation LineageChecker::CompareRecords(const wire::Record& own_record,
                                                const wire::Record& record) const {
   const uint64_t version = std::min(own_record.version(), record.version());
+  if (PredatesLineages(record) && record.version() == version && own_record.epoch() != 0) {
+    return CompareWithOwnHistory(record, own_record);
+  }
+  if (PredatesLineages(own_record) && own_record.version() == version &&
+      !HasDroppedEpochOf(record, version) && record.epoch() != 0) {
+    return CompareWithDescendant(own_record, record);
+  }
   if (HasDroppedEpochOf(record, version)) {
     const auto has_diverged = [this, version](const wire::EpochStart& start) {
       const auto found = diverged_versions_.find(start.id());
@@ -75,6 +91,38 @@ HistoryRelation LineageChecker::CompareRecords(const wire::Record& own_record,
                 : HistoryRelation::kUnknown;
 }
 
+bool LineageChecker::BeginsAfterEpochOf(const Lineage& lineage, const wire::Record& earlier) const {
+  const uint64_t epoch_id = DeriveEpochId(topology_, earlier);
+  return epoch_id != 0 && !lineage.empty() && lineage[0].previous_epoch_id() == epoch_id &&
+         earlier.version() < lineage[0].version();
+}
+
+HistoryRelation LineageChecker::CompareWithDescendant(const wire::Record& earlier,
+                                                      const wire::Record& later) const {
+  if (later.version() == earlier.version()) {
+    return CompareHashes(HashRecord(earlier), HashRecord(later));
+  }
+  if (later.version() == earlier.version() + 1) {
+    return CompareHashes(HashRecord(earlier), later.previous_record_hash());
+  }
+  if (FindEpochStart(later, earlier.version()) != nullptr) return HistoryRelation::kDiverged;
+  const uint64_t epoch_id = DeriveEpochId(topology_, earlier);
+  const bool has_same_epoch = epoch_id != 0 && epoch_id == DeriveEpochId(topology_, later);
+  return has_same_epoch || BeginsAfterEpochOf(later.lineage(), earlier) ? HistoryRelation::kSame
+                                                                        : HistoryRelation::kUnknown;
+}
+
+HistoryRelation LineageChecker::CompareWithOwnHistory(const wire::Record& earlier,
+                                                      const wire::Record& own_record) const {
+  const HistoryRelation relation = CompareWithDescendant(earlier, own_record);
+  const wire::Record* nearest = log_.FindRecordAtOrAfter(Version(earlier.version()));
+  if (relation != HistoryRelation::kUnknown || nearest == nullptr) return relation;
+  const Lineage* lineage = FindFullLineage(log_, earlier.version());
+  return lineage != nullptr && BeginsAfterEpochOf(*lineage, earlier)
+             ? HistoryRelation::kSame
+             : CompareWithDescendant(earlier, *nearest);
+}
+
 HistoryRelation LineageChecker::CompareDecision(const wire::Record& own_record,
                                                 const wire::Decision& decision) const {
   return IsExcludedByLoss(own_record, decision.accepted_loss())
@@ -87,7 +135,13 @@ HistoryRelation LineageChecker::CompareHeartbeat(NodeId controller,
   if (!heartbeat.has_head()) return HistoryRelation::kSame;
   peer_head_versions_[controller] = heartbeat.head().version();
   const HistoryRelation relation = CompareRecord(heartbeat.head());
+  UpdateAncestorHash(controller, heartbeat.head(), relation);
   if (relation != HistoryRelation::kUnknown) return relation;
+  if (const wire::Record& head = *log_.head(); PredatesLineages(head)) {
+    const auto& hashes = heartbeat.ancestor_hashes();
+    const auto found = std::ranges::find(hashes, head.version(), &wire::RecordId::version);
+    return found == hashes.end() ? relation : CompareHashes(found->hash(), HashRecord(head));
+  }
   for (const wire::VersionId& ancestor : heartbeat.ancestors()) {
     const std::optional<uint64_t> own_id = FindEpochId(ancestor.version());
     if (!own_id) continue;
@@ -105,8 +159,23 @@ HistoryRelation LineageChecker::CompareHeartbeat(NodeId controller,
   return HistoryRelation::kUnknown;
 }
 
+void LineageChecker::UpdateAncestorHash(NodeId controller, const wire::Record& head,
+                                        HistoryRelation relation) {
+  ancestor_hashes_.erase(controller);
+  if (!PredatesLineages(head) || log_.head() == nullptr ||
+      head.version() >= log_.head()->version()) {
+    return;
+  }
+  const std::optional<uint64_t> hash =
+      relation == HistoryRelation::kSame ? HashRecord(head) : FindHash(head.version());
+  if (!hash) return;
+  ancestor_hashes_[controller].set_version(head.version());
+  ancestor_hashes_[controller].set_hash(*hash);
+}
+
 void LineageChecker::FillHeartbeat(wire::Heartbeat& heartbeat) const {
   if (log_.head() == nullptr) return;
+  for (const auto& [controller, id] : ancestor_hashes_) *heartbeat.add_ancestor_hashes() = id;
   for (const auto& [controller, version] : peer_head_versions_) {
     if (!HasDroppedEpochOf(*log_.head(), version)) continue;
     if (const std::optional<uint64_t> epoch_id = FindEpochId(version)) {

@@ -19,7 +19,7 @@ ControllerNode::ControllerNode(
       log_(environment_, log,
            std::move(initial_applied_batch_table)
                .value_or(replication::AppliedBatchTable(settings.initial_version))),
-      lineage_(log_),
+      lineage_(environment_.topology(), log_),
       log_space_(environment_, log),
       peers_(environment_),
       reports_(environment_),

@@ -67,6 +67,10 @@ void Committer::Commit(wire::Record record, const AttemptDriver* attempt) {
   record.set_epoch(epoch_.value());
   if (!head_ || head_->epoch() != record.epoch()) {
     replication::AppendEpochStart(GetEpochId(), record);
+    if (head_ && head_->lineage().empty()) {
+      record.mutable_lineage(0)->set_previous_epoch_id(
+          replication::DeriveEpochId(parts_.environment.topology(), *head_));
+    }
   }
   if (parts_.election.accepted_loss().epoch() != 0) {
     *record.mutable_accepted_loss() = parts_.election.accepted_loss();

@@ -44,7 +44,7 @@ class SingleControllerElectionTest : public testing::Test, public runtime::Conse
   FakeEnvironment environment_{topology_, topology_.GetController(0)};
   simulation::SimulatedDisk disk_;
   LogReplica log_{environment_, disk_, AppliedBatchTable(Version())};
-  LineageChecker lineage_{log_};
+  LineageChecker lineage_{topology_, log_};
   PeerTracker peers_{environment_};
   ReportTable reports_{environment_};
   ConnectivityMonitor connectivity_{environment_, peers_, reports_};

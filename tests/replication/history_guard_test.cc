@@ -62,7 +62,7 @@ class HistoryGuardTest : public testing::Test, public runtime::ConsensusRegister
   FakeEnvironment environment_{topology_, topology_.GetController(0)};
   simulation::SimulatedDisk disk_;
   LogReplica log_{environment_, disk_, AppliedBatchTable(Version())};
-  LineageChecker lineage_{log_};
+  LineageChecker lineage_{topology_, log_};
   HistoryGuard guard_{environment_, *this, log_, lineage_, disk_, {"cluster"}};
   const wire::Record head_ = MakeSuccessor({}, 1);
   Handler on_read_;
@@ -263,10 +263,9 @@ TEST_F(HistoryGuardTest, GivesUpOnlyTheAcceptancesThatTheOwnOneReplaces) {
     *id.mutable_accepted_loss() = loss;
     guard_.CheckGateway(gateway_, id);
   };
-  // An earlier release wrote the first two, which list nothing.
-  std::vector losses = {make_loss({}, 10, "first"), make_loss({}, 20, "second")};
+  std::vector losses = {make_loss({}, 10, "first")};
   guard_.ObserveAcceptedLoss(losses.back());
-  for (const uint64_t epoch : {30, 40, 60}) {
+  for (const uint64_t epoch : {20, 30, 40, 60}) {
     losses.push_back(make_loss(guard_.MakeNextLoss(), epoch, std::to_string(epoch)));
     guard_.ObserveAcceptedLoss(losses.back());
   }
@@ -283,30 +282,45 @@ TEST_F(HistoryGuardTest, GivesUpOnlyTheAcceptancesThatTheOwnOneReplaces) {
   EXPECT_FALSE(guard_.is_stopped());
 }
 
-TEST_F(HistoryGuardTest, KnownIssueAcceptanceOfAnEarlierReleaseHidesAForeignOne) {
-  // Before log format 5, an acceptance has no min_listed_epoch and no replaced_cluster_ids.
-  wire::AcceptedLoss own_loss;
-  own_loss.set_epoch(20);
-  own_loss.set_cluster_id("own");
-  own_loss.set_first_version(head_.version() + 1);
-  guard_.ObserveAcceptedLoss(own_loss);
+// Before log format 5, an acceptance has no replaced_cluster_ids.
+TEST_F(HistoryGuardTest, AcceptanceOfAnEarlierReleaseReplacesOnlyItsProvenAncestors) {
+  const auto accept_loss = [](const wire::Record& previous, uint64_t epoch, uint64_t epoch_id) {
+    wire::Record record = MakeSuccessor(previous, epoch_id);
+    record.set_epoch(epoch);
+    record.mutable_accepted_loss()->set_epoch(epoch);
+    record.mutable_accepted_loss()->set_cluster_id(std::to_string(epoch_id));
+    record.mutable_accepted_loss()->set_first_version(record.version());
+    return record;
+  };
+  const wire::Record ancestor = accept_loss(head_, 10, 2);
+  log_.AddRecord(ancestor);
+  log_.AddRecord(accept_loss(ancestor, 20, 3));
+  wire::Record lost_record = ancestor;
+  lost_record.set_version(100);
 
-  // Accepted later, on a backup from before `own_loss`, and so with a lower epoch.
-  wire::RecordId foreign_id;
-  wire::AcceptedLoss& foreign_loss = *foreign_id.mutable_accepted_loss();
-  foreign_loss.set_epoch(10);
-  foreign_loss.set_min_listed_epoch(0);
-  foreign_loss.set_cluster_id("foreign");
-  foreign_loss.set_first_version(head_.version() + 1);
-  guard_.CheckGateway(gateway_, foreign_id);
-  EXPECT_FALSE(guard_.is_stopped()) << "the known issue is gone; update docs/known-issues.md";
+  // Accepted later, on a backup from before `ancestor`, and so with a lower epoch.
+  const wire::Record foreign = accept_loss(head_, 10, 99);
+  wire::RecordId id_without_record;
+  *id_without_record.mutable_accepted_loss() = foreign.accepted_loss();
+  wire::RecordId id_with_common_record = MakeRecordId(head_);
+  id_with_common_record.MergeFrom(id_without_record);
 
-  // The same report stops a cluster whose acceptance lists the ids that it replaces.
-  own_loss.set_epoch(30);
-  own_loss.set_min_listed_epoch(0);
-  guard_.ObserveAcceptedLoss(own_loss);
-  guard_.CheckGateway(gateway_, foreign_id);
-  EXPECT_TRUE(guard_.is_stopped());
+  for (const auto& [id, expects_stop] :
+       {std::pair(MakeRecordId(ancestor), false), std::pair(MakeRecordId(lost_record), false),
+        std::pair(MakeRecordId(foreign), true), std::pair(id_without_record, true),
+        std::pair(id_with_common_record, true)}) {
+    SCOPED_TRACE(id.ShortDebugString());
+    simulation::SimulatedDisk disk;
+    HistoryGuard guard(environment_, *this, log_, lineage_, disk, {"cluster"});
+    guard.ObserveAcceptedLoss(log_.head()->accepted_loss());
+    EXPECT_FALSE(guard.CheckGateway(gateway_, id));
+    guard.Advance(/*has_recent_commit=*/false);
+    environment_.RunAllJobs();
+    ASSERT_EQ(guard.is_stopped(), expects_stop);
+    if (!expects_stop) continue;
+    EXPECT_THAT(guard.DescribeStop(),
+                testing::AllOf(HasSubstr("History 99"), HasSubstr("--keep-history")));
+  }
 }
 
 TEST_F(HistoryGuardTest, FailsOnAHeadWithoutALineageFromAfterTheUpgrade) {
@@ -314,19 +328,6 @@ TEST_F(HistoryGuardTest, FailsOnAHeadWithoutALineageFromAfterTheUpgrade) {
   heartbeat.mutable_head()->set_version(head_.version() + 1000);
   EXPECT_FALSE(guard_.CheckController(topology_.GetController(1), heartbeat));
   EXPECT_TRUE(guard_.is_stopped());
-}
-
-TEST_F(HistoryGuardTest, KnownIssueForkedHeadsWithoutLineagesCountAsOneHistory) {
-  const auto make_branch = [&](uint64_t epoch, int record_count) {
-    wire::Record record = head_;
-    record.set_epoch(epoch);
-    for (int index = 0; index < record_count; ++index) record = MakeSuccessor(record, 0);
-    record.clear_lineage();
-    return record;
-  };
-  // The later head should not enter the log.
-  EXPECT_EQ(lineage_.CompareRecords(make_branch(10, 2), make_branch(20, 1000)),
-            HistoryRelation::kSame);
 }
 
 TEST_F(HistoryGuardTest, CopiedDirectoryNeedsAnOriginalOrAConfirmedPeer) {
@@ -378,7 +379,7 @@ struct LaterController {
   simulation::SimulatedDisk disk;
   AppliedBatchTable table{Version()};
   LogReplica log{environment, disk, AppliedBatchTable(Version())};
-  LineageChecker lineage{log};
+  LineageChecker lineage{environment.topology(), log};
 };
 
 TEST_F(HistoryGuardTest, AcceptsAMuchLaterHeadOnlyIfItsAncestorIsTheOwnHead) {
@@ -412,16 +413,6 @@ TEST_F(HistoryGuardTest, RefusesAHeadBeyondTheFullLineageWithoutStopping) {
   EXPECT_EQ(peer.lineage.CompareRecord(head_), HistoryRelation::kUnknown);
   EXPECT_FALSE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(head_)));
   EXPECT_FALSE(guard_.lost_commit());
-}
-
-TEST_F(HistoryGuardTest, AcceptsAMuchLaterHeadIfTheOwnHeadIsOfAReleaseWithoutLineages) {
-  wire::Record record = MakeSuccessor(head_, 2);
-  record.clear_lineage();
-  log_.AddRecord(record);
-  LaterController peer(topology_, record, kMaxLineageSize);
-  peer.InstallTable();
-  EXPECT_EQ(peer.lineage.CompareRecord(record), HistoryRelation::kSame);
-  EXPECT_TRUE(guard_.CheckController(peer.environment.self(), peer.AnswerHeartbeat(record)));
 }
 
 TEST_F(HistoryGuardTest, RefusesANodeWhoseEpochTheFullLineageHasDropped) {
