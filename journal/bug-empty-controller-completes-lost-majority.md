@@ -36,7 +36,14 @@ were renamed back, they took the present acceptance for an ancestor of theirs. T
 - **Rejected on paper.** Epochs from the wall clock would order acceptances only while clocks are right. One number, the highest reported epoch, misses this very case, in which the foreign epoch equals an ancestor's.
 - **Tests.** `test_controllers_of_a_history_with_more_acceptances_do_not_replace_the_present_one` and `GivesUpOnlyTheAcceptancesThatTheOwnOneReplaces`.
 - **Cost.** 18 bytes in each record for each earlier acceptance. A node that has a given-up acceptance, and was down during the next one, stops the cluster when it returns.
-  An acceptance of an earlier release lists nothing, and still replaces every lower epoch.
+
+An acceptance of an earlier release lists nothing. At first it still replaced every lower epoch, through a field `min_listed_epoch`, which left the same bug for those histories.
+
+- **Fix.** That field is gone. An unlisted acceptance counts as an ancestor only if the node's record follows it, and the own lineage has that record's random epoch id.
+  The lookup uses the last version that the own acceptance kept, because a node that was down usually has the lost end of that epoch.
+- **Rejected on paper.** Stopping only for acceptances that this release wrote misses two acceptances of `e6a0ecc`. Stopping for every unlisted one needs an operator for a node that only lagged.
+- **Test.** `AcceptanceOfAnEarlierReleaseReplacesOnlyItsProvenAncestors`.
+- **Cost.** A node that missed an earlier release's acceptance stops the cluster if it has an older acceptance, and no record of an epoch that was kept.
 
 ## One controller's stop
 

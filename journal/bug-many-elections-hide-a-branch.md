@@ -26,7 +26,23 @@ The evidence equals that of a case without a fork, and a stop would let any old 
 - A gateway compares 16 epochs, which suffices only if a controller has checked its record first. Two paths replaced that record unchecked: a commit notice, and the reply of a
   controller whose table was still catching up. Both now wait.
 - A head of `69dee94`, which has no lineages, counted as the same history even at a version at which the own log already had one. That proves a fork, and now stops the cluster.
-- **Open.** Two heads of `69dee94` still count as one history unless the logs overlap (`KnownIssueForkedHeadsWithoutLineagesCountAsOneHistory`). The records that would link them were trimmed,
-  and that release stored nothing else about its ancestors. Rejected on paper: a controller that has only lagged sends the same head, so a refusal would need an operator after an ordinary outage.
 
 A lost history that is 16 elections ahead can also [seed etcd](bug-remedy-leaves-incomparable-register.md), and leave no controller that can compare it.
+
+## Two heads without lineages
+
+Two heads of `69dee94` counted as one history unless the logs overlapped, so a longer lost history could replace the present one at the upgrade.
+
+- **Wrong guess.** A refusal was first rejected on paper: that release seemed to store nothing about its ancestors, so every lagging controller would have needed an operator.
+  But each record has the timestamps of all controllers, and with them the random incarnation of its coordinator's process. With the epoch's number, that is an epoch id.
+- **Fix.** Such heads are unknown unless something links them: the later log has the earlier head's hash, which its heartbeats then carry, or a record of the same derived epoch id.
+  A different hash proves a fork. The first lineage entry keeps the derived id of the last epoch before the upgrade. Without it, even a controller that was fully caught up
+  would be refused if it started after the others had trimmed their logs.
+- **Why the start stops.** Ignoring the peer, as for other unknown heads, lets a lost history and an empty controller that copies it form a majority. So an unconfirmed controller with
+  such a head waits for its peers, and stays unconfirmed while an incomparable one reports. The stop is not stored, and ends when that directory is empty. A running cluster only ignores the peer.
+- **Rejected on paper.** Hashing all incarnations needs no topology, but the restart of any controller would break the link. Adding the old epoch to the lineage as an entry of its own
+  would change the epoch id of versions that commit tokens and witnesses already name as 0.
+- **Tests.** `HistoryUpgradeTest` and `test_lagging_upgrade.py`.
+- **Cost.** A controller that missed an election under `69dee94`, and whose head the others have trimmed, needs an empty directory. So does one that also missed a whole later release,
+  because those wrote no link. The first start after the upgrade waits one status timeout for a controller that is down.
+- **Limit.** If every controller of the present history is unreachable at the upgrade, the controllers have no second head to compare.
