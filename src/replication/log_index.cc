@@ -7,8 +7,17 @@ namespace {
 
 constexpr int kMaxRequestedRecords = 512;
 constexpr int kMaxRequestedSegments = 32;
+// Of a map's node and of the allocator.
+constexpr uint64_t kEntryOverheadBytes = 64;
 
 }  // namespace
+
+template <typename Entry>
+void LogIndex::CountMemory(Entry& entry, const google::protobuf::Message& message) {
+  memory_bytes_ -= entry.memory_bytes;
+  entry.memory_bytes = sizeof(entry) + kEntryOverheadBytes + message.SpaceUsedLong();
+  memory_bytes_ += entry.memory_bytes;
+}
 
 const wire::Record* LogIndex::head() const {
   return records_.empty() ? nullptr : &records_.rbegin()->second.record;
@@ -59,7 +68,9 @@ bool LogIndex::ContradictsRecord(const wire::Record& record, uint64_t hash) cons
 
 void LogIndex::InsertRecord(wire::Record record, uint64_t hash) {
   const Version version(record.version());
-  records_[version] = {std::move(record), hash};
+  RecordEntry& entry = records_[version];
+  entry = {.record = std::move(record), .hash = hash, .memory_bytes = entry.memory_bytes};
+  CountMemory(entry, entry.record);
 }
 
 void LogIndex::MarkRecordDurable(Version version) {
@@ -71,13 +82,17 @@ void LogIndex::MarkRecordDurable(Version version) {
 
 LogIndex::SegmentEntry& LogIndex::InsertSegment(const wire::Segment& segment) {
   const auto [found, is_new] = segments_.try_emplace(runtime::GetSegmentKey(segment));
-  if (is_new) found->second.header = storage::CopyWithoutRows(segment);
+  if (is_new) {
+    found->second.header = storage::CopyWithoutRows(segment);
+    CountMemory(found->second, found->second.header);
+  }
   return found->second;
 }
 
 void LogIndex::InsertStoredSegment(wire::Segment header, storage::LogLocation location) {
-  const runtime::SegmentKey key = runtime::GetSegmentKey(header);
-  segments_[key] = {.header = std::move(header), .location = location};
+  SegmentEntry& entry = segments_[runtime::GetSegmentKey(header)];
+  entry = {.header = std::move(header), .location = location, .memory_bytes = entry.memory_bytes};
+  CountMemory(entry, entry.header);
 }
 
 void LogIndex::AdvanceDurableVersion(Version oldest) {
@@ -99,9 +114,13 @@ void LogIndex::AdvanceDurableVersion(Version oldest) {
 }
 
 void LogIndex::RemoveBefore(Version oldest) {
-  records_.erase(records_.begin(), records_.lower_bound(oldest));
-  std::erase_if(segments_, [oldest](const auto& entry) {
-    return Version(entry.second.header.last_version()) < oldest;
+  while (!records_.empty() && records_.begin()->first < oldest) {
+    memory_bytes_ -= records_.extract(records_.begin()).mapped().memory_bytes;
+  }
+  std::erase_if(segments_, [&](const auto& entry) {
+    if (Version(entry.second.header.last_version()) >= oldest) return false;
+    memory_bytes_ -= entry.second.memory_bytes;
+    return true;
   });
 }
 

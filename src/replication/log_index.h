@@ -20,6 +20,7 @@ class LogIndex {
     std::optional<storage::LogLocation> location;             // Present once it is durable.
     std::optional<storage::LogLocation> unreadable_location;  // Its read error may be transient.
     std::optional<NodeId> writer;
+    uint64_t memory_bytes = 0;
   };
 
   // `initial_version` is that of the network with which the cluster started.
@@ -38,6 +39,9 @@ class LogIndex {
   std::optional<Version> durable_version() const { return durable_version_; }
   // Absent if the disk has no record.
   std::optional<Version> newest_stored_version() const { return newest_stored_version_; }
+  // Of the records and segment headers. It falls with each trim, unlike the process's resident
+  // size.
+  uint64_t memory_bytes() const { return memory_bytes_; }
 
   // Whether the hash chain excludes `record`, whose hash is `hash`.
   bool ContradictsRecord(const wire::Record& record, uint64_t hash) const;
@@ -63,13 +67,19 @@ class LogIndex {
     wire::Record record;
     uint64_t hash = 0;
     bool is_durable = false;
+    uint64_t memory_bytes = 0;
   };
+
+  // Replaces the share of `entry`, which holds `message`, in memory_bytes_.
+  template <typename Entry>
+  void CountMemory(Entry& entry, const google::protobuf::Message& message);
 
   const Version initial_version_;
   std::map<Version, RecordEntry> records_;  // Neighbours form a hash chain.
   std::map<runtime::SegmentKey, SegmentEntry> segments_;
   std::optional<Version> durable_version_;  // That of a durable record.
   std::optional<Version> newest_stored_version_;
+  uint64_t memory_bytes_ = 0;  // The sum over all entries.
 };
 
 }  // namespace neurocut::replication

@@ -49,6 +49,7 @@ class LogReplica {
   }
   // The disk alone suffices to recover the applied batch table and to replay up to this version.
   std::optional<Version> durable_version() const { return index_.durable_version(); }
+  uint64_t memory_bytes() const { return index_.memory_bytes(); }
 
   // Halts the node if `record` contradicts a known one.
   void AddRecord(const wire::Record& record);

@@ -56,22 +56,27 @@ wire::Heartbeat::LogSpace ClassifyUsage(const DiskUsage& usage, uint64_t retenti
 
 }  // namespace
 
-void LogSpaceMonitor::Advance(uint64_t retention_limit) {
+void LogSpaceMonitor::Advance(uint64_t retention_limit, uint64_t memory_bytes) {
   if (environment_.GetTime() < next_measurement_time_) return;
   next_measurement_time_ = kDistantFuture;
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskRead, [this] { return MeasureUsage(directory_); },
-      [this, retention_limit](const StatusOr<DiskUsage>& usage) {
+      [this, retention_limit, memory_bytes](const StatusOr<DiskUsage>& usage) {
         next_measurement_time_ = environment_.GetTime() + kMeasurementInterval;
         if (!usage.ok())
           return environment_.Log(runtime::Severity::kWarning, GetMessage(usage.status()));
-        const wire::Heartbeat::LogSpace space = ClassifyUsage(*usage, retention_limit);
+        const wire::Heartbeat::LogSpace space =
+            std::max(ClassifyUsage(*usage, retention_limit),
+                     ClassifyShare(memory_bytes,
+                                   max_memory_bytes_ - std::min(max_memory_bytes_, memory_bytes)));
         if (std::exchange(space_, space) == space) return;
         environment_.Log(
             runtime::Severity::kWarning,
-            fmt::format("the space for the training log is {}: it has {} bytes, and {} are free",
-                        wire::Heartbeat::LogSpace_Name(space), usage->log_bytes,
-                        usage->free_bytes));
+            fmt::format(
+                "the space for the training log is {}: it has {} bytes, and {} are free; its "
+                "index takes {} of at most {} bytes of memory",
+                wire::Heartbeat::LogSpace_Name(space), usage->log_bytes, usage->free_bytes,
+                memory_bytes, max_memory_bytes_));
       });
 }
 

@@ -20,7 +20,7 @@ ControllerNode::ControllerNode(
            std::move(initial_applied_batch_table)
                .value_or(replication::AppliedBatchTable(settings.initial_version))),
       lineage_(environment_.topology(), log_),
-      log_space_(environment_, log),
+      log_space_(environment_, log, options_.max_log_memory_bytes),
       peers_(environment_),
       reports_(environment_),
       connectivity_(environment_, peers_, reports_),
@@ -414,7 +414,7 @@ TimePoint ControllerNode::Advance() {
     options_.origin_file->WriteIfDue(environment_);
   UpdateRole();
   log_.Advance();
-  log_space_.Advance(log_.GetRetentionLimit());
+  log_space_.Advance(log_.GetRetentionLimit(), log_.memory_bytes());
   const TimePoint connectivity_time = AdvanceConnectivity();
   const std::vector<runtime::SegmentKey> open_segments = ListOpenSegments();
   SendHeartbeatIfDue(open_segments);

@@ -30,6 +30,8 @@ struct ControllerOptions {
   // A replay after a memory error may omit batches of the steps up to this one, if it cannot
   // compute them.
   Version accepted_omission_version;
+  // For the log's index. Near it, the cluster refuses batches as for a full disk.
+  uint64_t max_log_memory_bytes = UINT64_MAX;
   replication::HistoryOptions history;
   OriginFile* origin_file = nullptr;  // Optional. It must outlive the node.
 };

@@ -12,6 +12,7 @@
 
 #include "api/http_server.h"
 #include "base/allocator.h"
+#include "base/cgroup_limits.h"
 #include "base/notes.h"
 #include "base/thread_pool.h"
 #include "cluster/cluster_file.h"
@@ -203,6 +204,16 @@ void RenewOriginBeforeExit(const fs::path& data_directory, const Status& result)
   if (const Status status = written.get(); !status.ok()) PrintNote(GetMessage(status));
 }
 
+// The controllers of a host share half of its memory. The rest is for etcd and for other nodes.
+uint64_t GetMaxLogMemoryBytes(const NodeContext& context) {
+  const auto controller_count =
+      std::ranges::count_if(context.config.nodes, [&](const cluster::NodeConfig& node) {
+        return node.role == runtime::Role::kController && node.host == context.node.host;
+      });
+  const uint64_t host_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return std::min(host_bytes, ReadCgroupLimits().memory_bytes) / 2 / controller_count;
+}
+
 Status RunController(const NodeContext& context) {
   ASSIGN_OR_RETURN(replication::AppliedBatchTable initial_applied_batch_table,
                    LoadInitialAppliedBatchTable(context));
@@ -229,6 +240,7 @@ Status RunController(const NodeContext& context) {
        .snapshots = {std::chrono::milliseconds(context.config.snapshot_interval_ms),
                      context.config.snapshot_budget_mb * uint64_t{1'000'000}},
        .accepted_omission_version = Version(context.options.accepted_omission_version),
+       .max_log_memory_bytes = GetMaxLogMemoryBytes(context),
        .history = {.cluster_id = context.config.cluster_id,
                    .accepted_cluster_id = context.options.accepted_cluster_id,
                    .kept_cluster_id = context.options.kept_cluster_id,

@@ -81,9 +81,9 @@ Status MakeRefusal(const wire::Outcome& outcome) {
 Status BatchForwarder::CheckCapacity(const std::string& producer_id) const {
   if (const auto& record = versions_.snapshot().record; record && record->is_log_full()) {
     return absl::ResourceExhaustedError(
-        "the training log has nearly filled the controllers' disks; it is trimmed once checkpoints "
-        "complete, which needs running servers in two failure domains, and an archive's "
-        "--retain-mb must fit those disks");
+        "the training log has nearly filled the controllers' disks or memory; it is trimmed once "
+        "checkpoints complete, which needs running servers in two failure domains, and an "
+        "archive's --retain-mb must fit those disks");
   }
   const auto found = usages_.find(producer_id);
   const Usage usage = found == usages_.end() ? Usage() : found->second;

@@ -55,7 +55,7 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
   report.set_phase(GetPhase(head));
   report.set_detail(recovery_.detail());
   if (report.detail().empty() && head != nullptr && head->is_log_full()) {
-    report.set_detail("the training log has nearly filled the controllers' disks");
+    report.set_detail("the training log has nearly filled the controllers' disks or memory");
   }
   report.set_view_change_count(replicas_.view_change_count());
   if (head != nullptr) {

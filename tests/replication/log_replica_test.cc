@@ -62,8 +62,8 @@ TEST(LogReplicaTest, LagAfterARepairedReadErrorCausesNoHalt) {
   EXPECT_EQ(RunAfterTransientReadError(/*stalls_write=*/false), OkStatus());
 }
 
-// The fallback is `fallback_lag` versions behind the head. Returns the count of records in memory.
-uint64_t CountResidentRecords(uint64_t record_count, uint64_t fallback_lag) {
+// The fallback is `fallback_lag` versions behind the head. Returns the memory of the log's index.
+uint64_t MeasureIndexBytes(uint64_t record_count, uint64_t fallback_lag) {
   FakeEnvironment environment({}, NodeId(0));
   simulation::SimulatedDisk disk;
   LogReplica log(environment, disk, AppliedBatchTable(Version()));
@@ -84,17 +84,14 @@ uint64_t CountResidentRecords(uint64_t record_count, uint64_t fallback_lag) {
     }
   }
   EXPECT_EQ(log.durable_version(), Version(record_count - 1));
-  uint64_t resident_count = 0;
-  for (uint64_t version = 0; version < record_count; ++version) {
-    resident_count += log.FindRecord(Version(version)) != nullptr ? 1 : 0;
-  }
-  return resident_count;
+  return log.memory_bytes();
 }
 
-// Open bug: journal/bug-untrimmed-log-grows-memory.md. Invert the test once it is fixed.
-TEST(LogReplicaTest, KnownIssueEveryUntrimmedRecordStaysInMemory) {
-  EXPECT_LT(CountResidentRecords(1000, /*fallback_lag=*/100), 200);
-  EXPECT_EQ(CountResidentRecords(10'000, /*fallback_lag=*/10'000), 10'000);
+TEST(LogReplicaTest, MemoryFollowsTheUntrimmedRecords) {
+  const uint64_t record_bytes = MeasureIndexBytes(1000, /*fallback_lag=*/1000) / 1000;
+  EXPECT_GT(record_bytes, sizeof(wire::Record));
+  EXPECT_THAT(MeasureIndexBytes(1000, /*fallback_lag=*/100),
+              testing::AllOf(testing::Ge(100 * record_bytes), testing::Lt(200 * record_bytes)));
 }
 
 }  // namespace

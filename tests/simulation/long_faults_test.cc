@@ -97,6 +97,26 @@ TEST(LongFaultsTest, LogStopsGrowingWhileTheOtherDomainIsDown) {
   }
 }
 
+TEST(LongFaultsTest, LogStopsGrowingAtTheControllersMemoryLimit) {
+  const ClusterOptions options{
+      .partition_count = 1, .replica_count = 2, .max_log_memory_bytes = 3'000'000};
+  const auto scenario = [](Simulation& run) {
+    // A log that is trimmed stays below the limit.
+    EXPECT_FALSE(run.scheduler.RunUntil([&] { return GetHead(run).is_log_full(); }, 60s));
+    run.cluster.Kill(NodeId(1), Crash::kProcess, 1h);
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return GetHead(run).is_log_full(); }, 60s));
+    run.scheduler.RunFor(5s);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    run.scheduler.RunFor(90s);
+    const uint64_t version = GetHead(run).version();
+    run.scheduler.RunFor(10s);
+    EXPECT_EQ(GetHead(run).version(), version);
+    run.cluster.Start(NodeId(1));
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return !GetHead(run).is_log_full(); }, 30s));
+  };
+  RunScenario(options, scenario, 1);
+}
+
 // The space is exhausted before the newest segments expire, and those hold most of the log.
 TEST(LongFaultsTest, ExhaustedLogIsTrimmedAFewCheckpointsAfterTheDomainReturns) {
   RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {

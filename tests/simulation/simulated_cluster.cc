@@ -63,6 +63,7 @@ SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const model::Network& m
       checkpoint_interval_(options.checkpoint_interval),
       snapshot_interval_(options.snapshot_interval),
       snapshot_budget_bytes_(options.snapshot_budget_bytes),
+      max_log_memory_bytes_(options.max_log_memory_bytes),
       topology_(BuildTopology(model, options)),
       costs_(options.costs),
       links_(costs_ ? topology_.node_count() : 0),
@@ -118,7 +119,8 @@ void SimulatedCluster::Start(NodeId node) {
           *process, model_.settings(), machine.disk, consensus_.Connect(process),
           roles::ControllerOptions{.checkpoint_interval = checkpoint_interval_,
                                    .snapshots = {snapshot_interval_, snapshot_budget_bytes_},
-                                   .accepted_omission_version = accepted_omission_version_}));
+                                   .accepted_omission_version = accepted_omission_version_,
+                                   .max_log_memory_bytes = max_log_memory_bytes_}));
     case runtime::Role::kGateway:
       return process->Start(std::make_unique<roles::GatewayNode>(*process, model_.settings()));
   }

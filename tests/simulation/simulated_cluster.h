@@ -25,6 +25,7 @@ struct ClusterOptions {
   Duration checkpoint_interval = 2s;
   Duration snapshot_interval = 1h;
   uint64_t snapshot_budget_bytes = 0;
+  uint64_t max_log_memory_bytes = UINT64_MAX;
   Duration slice_duration = 100us;
   Duration max_disk_job_duration = 4ms;
   LinkConditions links;
@@ -121,6 +122,7 @@ class SimulatedCluster final : private ProcessHost {
   const Duration checkpoint_interval_;
   const Duration snapshot_interval_;
   const uint64_t snapshot_budget_bytes_;
+  const uint64_t max_log_memory_bytes_;
   const runtime::Topology topology_;
   const std::optional<CostModel> costs_;
   SimulatedLinks links_;  // Empty without costs_.
