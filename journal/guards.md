@@ -49,7 +49,58 @@ After 400,000 handbook rows, the next week was sent in several ways, and the fol
 | Good rows until the cluster refuses one batch | After 21,500 | 0.0049 | 42 | 108 |
 | Then chargebacks likewise | After 100 | 0.0283 | 455 | 159 |
 
-The last two rows are what the limits still let through, from a producer that is not `train`. `train` sends no row of either file.
+The last two rows are what the limits on runs let through, from a producer that is not `train`. `train` sends no row of either file.
+
+## The feed limit
+
+The plan was to tighten the limits on runs. Measuring an alternating sender showed a larger fault. One good row after every 10 chargebacks passed every check, and gave 4,353 false
+declines on the handbook, against 72 before. On a live cluster other producers supply those good rows, so no limit on runs would have applied there.
+
+Each figure below is one run, as mean score and good rows over 0.5. "Test" is the data of `test_feed_limit.py`. With all limits lifted:
+
+| Sent after the history | Handbook, of 30,000 | Sales, of 2,032 | Generated, 1.5%, of 20,000 | Test, 2.6%, of 10,000 |
+|---|---|---|---|---|
+| Nothing | 0.0084, 72 | 0.079, 27 | 0.016, 0 | 0.025, 0 |
+| 10 positives | 0.0106, 83 | 0.089, 34 | 0.019, 0 | 0.031, 42 |
+| 20 | 0.0111, 86 | 0.103, 51 | 0.024, 1 | 0.039, 42 |
+| 32 | 0.0125, 94 | 0.126, 85 | 0.035, 8 | 0.053, 264 |
+| 100 | 0.0240, 180 | 0.201, 193 | 0.202, 2,983 | 0.223, 2,136 |
+| 500 positives in batches of 10, at twice the usual rate | 0.0093, 57 | 0.098, 35 | 0.029, 0 | 0.046, 159 |
+| At 3 times | 0.0107, 81 | 0.118, 53 | 0.042, 0 | 0.061, 268 |
+| At 8 times | 0.0163, 136 | 0.179, 144 | 0.092, 73 | 0.128, 293 |
+
+So a burst of 20 keeps the mean within a factor of 1.6, and a sustained rate moves it at most in proportion. Three times the file's rate leaves room for drift.
+
+| Option | Result |
+|---|---|
+| A limit of 20 to 32 on runs | It does not stop the alternating sender. It would refuse an attack wave with 80% fraud, whose longest run in 5,000 rows is about 30. |
+| A token bucket over all rows | Labels alone do not distinguish a backlog from a real wave. A bucket that admits a rise from 0.1% to 4% also admits a feed at 40 times its rate. Not built. |
+| A bound on the summed error | The error is known only after the step, and a real wave has a large error too. Not built. |
+| Lower weights for surprising rows | It changes the arithmetic, and slows the learning of real waves. Not built. |
+| A token bucket over single-label batches (chosen) | A mixed batch is evidence of the order of events, and a single-label batch is evidence of a feed. The state is three integers in the record. |
+
+A batch of one row always has one label. The record therefore holds the producer of the latest single-label batch and its run, and the bucket is charged from the eighth row.
+The limits on runs stay, because they cover what the bucket cannot: the common label, whose single-label batches are ordinary, and runs within mixed batches.
+
+Good rows over 0.5 with drafted limits, before and after the change:
+
+| Sender | Handbook | Sales | Generated | Test |
+|---|---|---|---|---|
+| Each label until refused, chargebacks in batches of 100 | 345, 43 | 44, 3 | 0, 0 | 0, 0 |
+| In batches of 10 | 112, 51 | 104, 7 | 1,340, 0 | 1,621, 0 |
+| In batches of 1 | 113, 54 | 109, 13 | 5,872, 0 | 3,167, 0 |
+| Only chargebacks until refused, in batches of 10 | 200, 84 | 289, 51 | 9,806, 1 | 3,326, 42 |
+| In batches of 1 | 197, 88 | 302, 83 | 12,896, 4 | 3,398, 151 |
+| One good row after every 10 chargebacks | 4,353, 84 | 566, 51 | 18,666, 1 | 9,762, 42 |
+
+Mixed batches of 10 and of 100 rows, and two feeds in the order of events, had no refusal on any table.
+
+What remains:
+
+- The longest permitted run of good rows lowers the scores. On the handbook, frauds over 0.5 fall from 143 to 106, and on the generated tables the mean falls to a ninth.
+  I left that limit alone. The handbook's own longest run is a fifth of it, and a lower limit would stop training whenever fraud becomes a few times rarer.
+- Batches with over 5% good rows count as an attack wave, and so do interleaved feeds of several producers with under 8 rows in a batch.
+- A real burst of over 20 consecutive frauds in small batches can be refused, unless the drafted file had bursts of half that length. So can a long wave with mostly fraud.
 
 ## Where the run is kept
 

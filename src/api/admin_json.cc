@@ -32,11 +32,15 @@ std::string_view GetVersionKey(Request::Kind kind) {
   return kind == Request::DELETE_SNAPSHOT ? "snapshot_version" : "";
 }
 
+bool IsLimitKey(std::string_view key) {
+  return key == "max_negative_run" || key == "max_positive_run" || key == "feed_burst_rows" ||
+         key == "feed_interval_rows";
+}
+
 bool AcceptsKey(Request::Kind kind, std::string_view key) {
   if (key == "action" || key == "request_id" || key == "seen_version") return true;
   if (key == "retain_mb") return kind == Request::SET_RETENTION;
-  if (key == "max_negative_run" || key == "max_positive_run")
-    return kind == Request::SET_RUN_LIMITS;
+  if (IsLimitKey(key)) return kind == Request::SET_RUN_LIMITS;
   if (key == "field") {
     return kind == Request::SUSPEND_REQUIRED_FIELDS || kind == Request::RESTORE_REQUIRED_FIELDS;
   }
@@ -109,11 +113,13 @@ Status ReadMember(std::string_view key, JsonValue& value, runtime::AdminCall& ca
                      "field must have 1 to {} bytes; omit it to select all required fields",
                      kMaxFieldNameBytes);
   }
-  if (key == "max_negative_run" || key == "max_positive_run") {
+  if (IsLimitKey(key)) {
     uint64_t limit = 0;
     RETURN_IF_ERROR(ReadInteger(value, key, limit));
-    key == "max_negative_run" ? request.set_max_negative_run(limit)
-                              : request.set_max_positive_run(limit);
+    if (key == "max_negative_run") request.set_max_negative_run(limit);
+    if (key == "max_positive_run") request.set_max_positive_run(limit);
+    if (key == "feed_burst_rows") request.set_feed_burst_rows(limit);
+    if (key == "feed_interval_rows") request.set_feed_interval_rows(limit);
     return OkStatus();
   }
   if (key == "retain_mb") {
@@ -153,6 +159,8 @@ Json DescribeRequest(const Request& request) {
   if (request.kind() == Request::SET_RETENTION) json["retain_mb"] = request.retention_megabytes();
   if (request.has_max_negative_run()) json["max_negative_run"] = request.max_negative_run();
   if (request.has_max_positive_run()) json["max_positive_run"] = request.max_positive_run();
+  if (request.has_feed_burst_rows()) json["feed_burst_rows"] = request.feed_burst_rows();
+  if (request.has_feed_interval_rows()) json["feed_interval_rows"] = request.feed_interval_rows();
   if (!request.field().empty()) json["field"] = request.field();
   if (request.is_final()) json["final"] = true;
   if (request.allows_downtime()) json["allow_downtime"] = true;

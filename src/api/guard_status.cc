@@ -16,6 +16,11 @@ nlohmann::ordered_json DescribeGuards(const wire::GuardReport& report) {
           {"max_positive_run", report.max_positive_run()},
           {"model_max_negative_run", report.model_max_negative_run()},
           {"model_max_positive_run", report.model_max_positive_run()},
+          {"feed_label", report.feed_label() ? 1 : 0},
+          {"feed_burst_rows", report.feed_burst_rows()},
+          {"feed_interval_rows", report.feed_interval_rows()},
+          {"feed_available_rows", report.feed_available_rows()},
+          {"model_feed_burst_rows", report.model_feed_burst_rows()},
           {"required_fields", list_names(report.required_fields())},
           {"suspended_fields", list_names(report.suspended_fields())}};
 }
@@ -34,6 +39,10 @@ std::vector<std::string> ListGuardWarnings(const wire::GuardReport& report) {
     if (limits[label] != 0 || model_limits[label] == 0) continue;
     warnings.push_back(
         fmt::format("the limit on consecutive {} rows is lifted", model::kLabelNames[label]));
+  }
+  if (report.feed_burst_rows() == 0 && report.model_feed_burst_rows() != 0) {
+    warnings.push_back(fmt::format("the limit on feeds of {} rows is lifted",
+                                   model::kLabelNames[report.feed_label()]));
   }
   for (const std::string& name : report.suspended_fields()) {
     warnings.push_back(fmt::format("the requirement of field {:?} is suspended", name));

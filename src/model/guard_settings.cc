@@ -35,6 +35,12 @@ GuardSettings ReadGuardSettings(TomlReader& reader) {
             .ReadInteger(fmt::format("guards.max_{}_run", kLabelNames[label]), 0, kMaxLabelRunLimit)
             .value_or(0);
   }
+  guards.feed_limit = {
+      .label = reader.ReadInteger("guards.feed_label", 0, 1).value_or(1) != 0,
+      .burst_rows = static_cast<uint64_t>(
+          reader.ReadInteger("guards.feed_burst_rows", 0, kMaxFeedLimitRows).value_or(0)),
+      .interval_rows = static_cast<uint64_t>(
+          reader.ReadInteger("guards.feed_interval_rows", 1, kMaxFeedLimitRows).value_or(1))};
   guards.required_fields =
       reader.ReadStrings("guards.required_fields").value_or(std::vector<std::string>());
   guards.suspended_fields =
@@ -64,6 +70,10 @@ std::string FormatGuardSettings(const GuardSettings& guards) {
   for (const bool label : {false, true}) {
     if (guards.run_limits[label] == 0) continue;
     text += fmt::format("max_{}_run = {}\n", kLabelNames[label], guards.run_limits[label]);
+  }
+  if (const FeedLimit& limit = guards.feed_limit; limit != FeedLimit()) {
+    text += fmt::format("feed_label = {:d}\nfeed_burst_rows = {}\nfeed_interval_rows = {}\n",
+                        limit.label, limit.burst_rows, limit.interval_rows);
   }
   text += FormatTomlNameList("required_fields", guards.required_fields);
   text += FormatTomlNameList("suspended_fields", guards.suspended_fields);

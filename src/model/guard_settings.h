@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "model/feed_limit.h"
 #include "model/label_run.h"
 
 namespace neurocut::model {
@@ -16,6 +17,7 @@ struct ModelSettings;
 // The default refuses nothing.
 struct GuardSettings {
   LabelRunLimits run_limits{};
+  FeedLimit feed_limit;
   // A scored transaction must have a value for each of these fields.
   std::vector<std::string> required_fields;
   // An export sets these two: the required fields whose requirement an admin has suspended, and

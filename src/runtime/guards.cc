@@ -8,14 +8,31 @@ namespace {
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 
 Status ChangeRunLimits(const wire::AdminRequest& request, model::LabelRunLimits& limits) {
-  if (!request.has_max_negative_run() && !request.has_max_positive_run()) {
-    return MakeError(kInvalid, "neither max_negative_run nor max_positive_run is given");
+  if (!request.has_max_negative_run() && !request.has_max_positive_run() &&
+      !request.has_feed_burst_rows() && !request.has_feed_interval_rows()) {
+    return MakeError(kInvalid,
+                     "neither max_negative_run nor max_positive_run, feed_burst_rows or "
+                     "feed_interval_rows is given");
   }
   if (request.has_max_negative_run()) limits[0] = request.max_negative_run();
   if (request.has_max_positive_run()) limits[1] = request.max_positive_run();
   if (std::ranges::max(limits) <= model::kMaxLabelRunLimit) return OkStatus();
   return MakeError(kInvalid, "a run limit is {}; expected at most {}, or 0 for no limit",
                    std::ranges::max(limits), model::kMaxLabelRunLimit);
+}
+
+Status ChangeFeedLimit(const wire::AdminRequest& request, model::FeedLimit& limit) {
+  if (request.has_feed_burst_rows()) limit.burst_rows = request.feed_burst_rows();
+  if (request.has_feed_interval_rows()) limit.interval_rows = request.feed_interval_rows();
+  if (limit.burst_rows > model::kMaxFeedLimitRows) {
+    return MakeError(kInvalid, "feed_burst_rows is {}; expected at most {}, or 0 for no limit",
+                     limit.burst_rows, model::kMaxFeedLimitRows);
+  }
+  if (limit.interval_rows == 0 || limit.interval_rows > model::kMaxFeedLimitRows) {
+    return MakeError(kInvalid, "feed_interval_rows is {}; expected 1 to {}", limit.interval_rows,
+                     model::kMaxFeedLimitRows);
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -31,10 +48,31 @@ wire::LabelRun MakeLabelRunMessage(model::LabelRun run) {
   return message;
 }
 
+model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message) {
+  return {.deficit_rows = message.deficit_rows(),
+          .producer_hash = message.producer_hash(),
+          .producer_run_rows = message.producer_run_rows()};
+}
+
+wire::FeedUsage MakeFeedUsageMessage(const model::FeedUsage& usage) {
+  wire::FeedUsage message;
+  message.set_deficit_rows(usage.deficit_rows);
+  message.set_producer_hash(usage.producer_hash);
+  message.set_producer_run_rows(usage.producer_run_rows);
+  return message;
+}
+
 model::LabelRunLimits GetRunLimits(const model::GuardSettings& settings,
                                    const wire::Record& record) {
   if (!record.has_guards()) return settings.run_limits;
   return {record.guards().max_negative_run(), record.guards().max_positive_run()};
+}
+
+model::FeedLimit GetFeedLimit(const model::GuardSettings& settings, const wire::Record& record) {
+  if (!record.guards().has_feed_interval_rows()) return settings.feed_limit;
+  return {.label = settings.feed_limit.label,
+          .burst_rows = record.guards().feed_burst_rows(),
+          .interval_rows = record.guards().feed_interval_rows()};
 }
 
 bool IsFieldSuspended(const model::GuardSettings& settings, const wire::Record& record,
@@ -58,6 +96,12 @@ wire::GuardReport MakeGuardReport(const model::GuardSettings& settings,
   report.set_max_positive_run(limits[1]);
   report.set_model_max_negative_run(settings.run_limits[0]);
   report.set_model_max_positive_run(settings.run_limits[1]);
+  const model::FeedLimit feed_limit = GetFeedLimit(settings, record);
+  report.set_feed_label(feed_limit.label);
+  report.set_feed_burst_rows(feed_limit.burst_rows);
+  report.set_feed_interval_rows(feed_limit.interval_rows);
+  report.set_feed_available_rows(ReadFeedUsage(record.feed_usage()).CountAvailableRows(feed_limit));
+  report.set_model_feed_burst_rows(settings.feed_limit.burst_rows);
   for (uint32_t index = 0; const std::string& name : settings.required_fields) {
     *(IsFieldSuspended(settings, record, index++) ? report.add_suspended_fields()
                                                   : report.add_required_fields()) = name;
@@ -70,6 +114,7 @@ model::GuardSettings ExportGuardSettings(const model::GuardSettings& settings,
   const wire::GuardReport report = MakeGuardReport(settings, record);
   model::GuardSettings exported{
       .run_limits = GetRunLimits(settings, record),
+      .feed_limit = GetFeedLimit(settings, record),
       .required_fields = settings.required_fields,
       .suspended_fields = {report.suspended_fields().begin(), report.suspended_fields().end()}};
   // The export of a model without limits gets no [guards] table.
@@ -84,8 +129,10 @@ StatusOr<wire::Guards> ChangeGuards(const model::GuardSettings& settings,
   const std::vector<std::string>& names = settings.required_fields;
   const bool changes_fields = request.kind() != wire::AdminRequest::SET_RUN_LIMITS;
   model::LabelRunLimits limits = GetRunLimits(settings, record);
+  model::FeedLimit feed_limit = GetFeedLimit(settings, record);
   if (!changes_fields) {
     RETURN_IF_ERROR(ChangeRunLimits(request, limits));
+    RETURN_IF_ERROR(ChangeFeedLimit(request, feed_limit));
   } else if (names.empty()) {
     return MakeError(kInvalid, "the model has no guards.required_fields");
   } else if (!request.field().empty() && std::ranges::count(names, request.field()) == 0) {
@@ -94,6 +141,8 @@ StatusOr<wire::Guards> ChangeGuards(const model::GuardSettings& settings,
   wire::Guards guards;
   guards.set_max_negative_run(limits[0]);
   guards.set_max_positive_run(limits[1]);
+  guards.set_feed_burst_rows(feed_limit.burst_rows);
+  guards.set_feed_interval_rows(feed_limit.interval_rows);
   std::string& bits = *guards.mutable_suspended_fields();
   for (uint32_t index = 0; index < names.size(); ++index) {
     const bool is_selected =

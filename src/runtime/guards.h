@@ -13,10 +13,13 @@ namespace neurocut::runtime {
 
 model::LabelRun ReadLabelRun(const wire::LabelRun& message);
 wire::LabelRun MakeLabelRunMessage(model::LabelRun run);
+model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message);
+wire::FeedUsage MakeFeedUsageMessage(const model::FeedUsage& usage);
 
 // In these functions, `settings` must be those of the cluster that has committed `record`.
 model::LabelRunLimits GetRunLimits(const model::GuardSettings& settings,
                                    const wire::Record& record);
+model::FeedLimit GetFeedLimit(const model::GuardSettings& settings, const wire::Record& record);
 // `required_index` is an index of settings.required_fields.
 bool IsFieldSuspended(const model::GuardSettings& settings, const wire::Record& record,
                       uint32_t required_index);
@@ -27,7 +30,7 @@ model::GuardSettings ExportGuardSettings(const model::GuardSettings& settings,
 
 // Returns the guards after `request`, which is a SET_RUN_LIMITS, SUSPEND_REQUIRED_FIELDS or
 // RESTORE_REQUIRED_FIELDS. Fails with kInvalidArgument if it has no limit or one above
-// kMaxLabelRunLimit, or selects no required field.
+// kMaxLabelRunLimit or kMaxFeedLimitRows, or selects no required field.
 StatusOr<wire::Guards> ChangeGuards(const model::GuardSettings& settings,
                                     const wire::Record& record, const wire::AdminRequest& request);
 

@@ -41,6 +41,10 @@ std::string DescribeAction(const wire::AdminAction& action) {
     text += fmt::format(", max_negative_run {}", request.max_negative_run());
   if (request.has_max_positive_run())
     text += fmt::format(", max_positive_run {}", request.max_positive_run());
+  if (request.has_feed_burst_rows())
+    text += fmt::format(", feed_burst_rows {}", request.feed_burst_rows());
+  if (request.has_feed_interval_rows())
+    text += fmt::format(", feed_interval_rows {}", request.feed_interval_rows());
   if (!request.field().empty()) {
     text += fmt::format(", field \"{}\"", absl::Utf8SafeCHexEscape(request.field()));
   }

@@ -21,6 +21,7 @@ wire::Record MakeSnapshotRecord(const wire::Record& record) {
   runtime::SetGlobalParameters(snapshot, runtime::GetGlobalParameters(record));
   snapshot.set_applied_rows(record.applied_rows());
   if (record.has_label_run()) *snapshot.mutable_label_run() = record.label_run();
+  if (record.has_feed_usage()) *snapshot.mutable_feed_usage() = record.feed_usage();
   return snapshot;
 }
 
@@ -63,7 +64,9 @@ void Administrator::UpdatePauses() {
 
 void Administrator::UpdateRunLimits(const wire::Record& head) {
   parts_.batches.UpdateLabelRuns({runtime::GetRunLimits(parts_.settings.guards, head),
-                                  runtime::ReadLabelRun(head.label_run())});
+                                  runtime::ReadLabelRun(head.label_run()),
+                                  runtime::GetFeedLimit(parts_.settings.guards, head),
+                                  runtime::ReadFeedUsage(head.feed_usage())});
 }
 
 bool Administrator::HaveServersReported() const {
@@ -358,6 +361,7 @@ Status Administrator::FillRollbackRecord(model::Digest partition_digest_sum,
                      record.digest(), snapshot.version(), snapshot.digest());
   }
   *record.mutable_label_run() = snapshot.label_run();
+  *record.mutable_feed_usage() = snapshot.feed_usage();
   // No replay then crosses the rollback.
   record.mutable_checkpoint()->set_version(record.version());
   *record.mutable_checkpoint()->mutable_state() = snapshot.state();

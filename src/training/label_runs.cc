@@ -3,9 +3,22 @@
 #include <algorithm>
 #include <array>
 
+#include "base/bytes.h"
 #include "runtime/guards.h"
 
 namespace neurocut::training {
+namespace {
+
+model::LabelRowCounts GetRowCounts(const LoggedBatch& batch) {
+  return {batch.label_runs.negative_row_count(), batch.label_runs.positive_row_count()};
+}
+
+bool AddFeedBatch(const model::FeedLimit& limit, const LoggedBatch& batch,
+                  model::FeedUsage& usage) {
+  return usage.AddBatch(limit, HashBytes(batch.header.producer_id()), GetRowCounts(batch));
+}
+
+}  // namespace
 
 wire::LabelRunSummary SummarizeLabels(std::string_view labels) {
   wire::LabelRunSummary summary;
@@ -22,6 +35,8 @@ wire::LabelRunSummary SummarizeLabels(std::string_view labels) {
   }
   summary.set_longest_negative_run(longest_runs[0]);
   summary.set_longest_positive_run(longest_runs[1]);
+  summary.set_negative_row_count(std::ranges::count(labels, 0));
+  summary.set_positive_row_count(labels.size() - summary.negative_row_count());
   return summary;
 }
 
@@ -33,6 +48,15 @@ model::LabelRun ExtendLabelRun(model::LabelRun run, std::span<const LoggedBatch>
     if (runs.has_last_run()) run = runtime::ReadLabelRun(runs.last_run());
   }
   return run;
+}
+
+model::FeedUsage ExtendFeedUsage(const model::FeedLimit& limit, model::FeedUsage usage,
+                                 std::span<const LoggedBatch> batches) {
+  for (const LoggedBatch& batch : batches) {
+    // A batch that is exempt from the limit may exceed it.
+    if (batch.rejection.empty()) AddFeedBatch(limit, batch, usage);
+  }
+  return usage;
 }
 
 Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
@@ -53,7 +77,23 @@ Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
         model::kLabelNames[run.label], run.row_count, limits_[run.label],
         model::kLabelNames[!run.label]);
   }
-  return OkStatus();
+  // `train` has checked the order of its whole file, of which one batch may be an attack wave.
+  return batch.header.has_file_rows() ? OkStatus() : CheckFeedLimit(batch);
+}
+
+Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
+  if (model::FeedUsage usage = feed_usage_; AddFeedBatch(feed_limit_, batch, usage))
+    return OkStatus();
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "this batch has {2} {0} rows with too few {1} ones, which would bias every score; nothing "
+      "was applied. The cluster takes up to {3} such rows at once, and one more for every {4} {1} "
+      "rows that it learns; now it takes {5}. Send both labels in each batch, or resend at most "
+      "{3} rows after more {1} ones, or change the limit with `neurocut guards set "
+      "--feed-burst-rows N --feed-interval-rows N` (admin action set_run_limits)",
+      model::kLabelNames[feed_limit_.label], model::kLabelNames[!feed_limit_.label],
+      GetRowCounts(batch)[feed_limit_.label], feed_limit_.burst_rows, feed_limit_.interval_rows,
+      feed_usage_.CountAvailableRows(feed_limit_));
 }
 
 }  // namespace neurocut::training

@@ -1,13 +1,14 @@
-// Enforcement of the limits on consecutive rows of one label. See docs/guards.md.
+// Enforcement of the limits on runs of one label, and of the feed limit. See docs/guards.md.
 //
 // The batches of a step count in the order in which the coordinator took them. Each record holds
-// the resulting run, so nothing is rebuilt after a takeover or a restart.
+// the resulting run and feed usage, so nothing is rebuilt after a takeover or a restart.
 #pragma once
 
 #include <span>
 #include <string_view>
 
 #include "base/status.h"
+#include "model/feed_limit.h"
 #include "model/label_run.h"
 #include "training/step.h"
 
@@ -22,25 +23,37 @@ wire::LabelRunSummary SummarizeLabels(std::string_view labels);
 // Returns the run after a step that follows `run`. Rejected batches do not count.
 model::LabelRun ExtendLabelRun(model::LabelRun run, std::span<const LoggedBatch> batches);
 
+// Returns the usage after a step that follows `usage`. Rejected batches do not count.
+model::FeedUsage ExtendFeedUsage(const model::FeedLimit& limit, model::FeedUsage usage,
+                                 std::span<const LoggedBatch> batches);
+
 // Decides which batches may join one step. A copy continues independently. Not thread-safe.
 class LabelRunAdmission {
  public:
   LabelRunAdmission() = default;  // Admits every batch.
-  // `run` is that of the version which the step follows.
-  LabelRunAdmission(model::LabelRunLimits limits, model::LabelRun run)
-      : limits_(limits), run_(run) {}
+  // `run` and `feed_usage` are those of the version which the step follows.
+  LabelRunAdmission(model::LabelRunLimits limits, model::LabelRun run,
+                    model::FeedLimit feed_limit = {}, model::FeedUsage feed_usage = {})
+      : limits_(limits), run_(run), feed_limit_(feed_limit), feed_usage_(feed_usage) {}
 
-  // Fails with a message for the client if `batch` would extend a run beyond its limit.
+  // Fails with a message for the client if `batch` would exceed a limit.
   Status CheckBatch(const LoggedBatch& batch) const;
   // Whether CheckBatch fails after any other batches too.
   bool IsNeverAdmitted(const LoggedBatch& batch) const {
-    return !LabelRunAdmission(limits_, {}).CheckBatch(batch).ok();
+    return !LabelRunAdmission(limits_, {}, feed_limit_).CheckBatch(batch).ok();
   }
-  void AddBatch(const LoggedBatch& batch) { run_ = ExtendLabelRun(run_, {&batch, 1}); }
+  void AddBatch(const LoggedBatch& batch) {
+    run_ = ExtendLabelRun(run_, {&batch, 1});
+    feed_usage_ = ExtendFeedUsage(feed_limit_, feed_usage_, {&batch, 1});
+  }
 
  private:
+  Status CheckFeedLimit(const LoggedBatch& batch) const;
+
   model::LabelRunLimits limits_{};
   model::LabelRun run_;
+  model::FeedLimit feed_limit_;
+  model::FeedUsage feed_usage_;
 };
 
 }  // namespace neurocut::training

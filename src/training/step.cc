@@ -90,6 +90,13 @@ Status FillRecord(const model::ModelSettings& settings, const wire::Record& base
   record.set_applied_rows(base.applied_rows() + result.summary.totals.row_count);
   *record.mutable_label_run() = runtime::MakeLabelRunMessage(
       ExtendLabelRun(runtime::ReadLabelRun(base.label_run()), batches));
+  const model::FeedUsage feed_usage =
+      ExtendFeedUsage(runtime::GetFeedLimit(settings.guards, base),
+                      runtime::ReadFeedUsage(base.feed_usage()), batches);
+  record.clear_feed_usage();
+  if (feed_usage != model::FeedUsage()) {
+    *record.mutable_feed_usage() = runtime::MakeFeedUsageMessage(feed_usage);
+  }
   return OkStatus();
 }
 

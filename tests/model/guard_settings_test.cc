@@ -20,7 +20,8 @@ TEST(GuardSettingsTest, EachKeySurvivesAnExportAndChangesTheFingerprint) {
   uint64_t previous_hash = HashSettings(ParseWithGuards(keys).value().settings);
   for (const char* key :
        {"max_negative_run = 9", "max_positive_run = 3", "required_fields = ['b\"', 'a']",
-        "suspended_fields = ['b\"']", "run_rows = 2", "run_label = 1"}) {
+        "suspended_fields = ['b\"']", "run_rows = 2", "run_label = 1", "feed_burst_rows = 20",
+        "feed_interval_rows = 7", "feed_label = 0"}) {
     const ModelFile model = ParseWithGuards(keys.append(key).append("\n")).value();
     EXPECT_EQ(ParseModelFile(FormatModelFile(model)).value().settings.guards,
               model.settings.guards);
@@ -35,6 +36,7 @@ TEST(GuardSettingsTest, InvalidKeysAreNamed) {
         std::pair("required_fields = ['a', 'a']", "\"a\" twice"),
         std::pair("suspended_fields = ['a']", "which is no required field"),
         std::pair("max_positive_run = -1", "guards.max_positive_run"),
+        std::pair("feed_interval_rows = 0", "guards.feed_interval_rows"),
         std::pair("max_run = 1", "guards.max_run")}) {
     EXPECT_THAT(GetMessage(ParseWithGuards(keys).status()), HasSubstr(expected));
   }

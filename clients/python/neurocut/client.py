@@ -173,7 +173,7 @@ class Client:
         If `sequence` is already applied, it raises "batch_conflict" for other content,
         "batch_content_unknown" if the cluster can no longer compare the content, and
         "batch_rolled_back" if a rollback has undone this content. It raises
-        "label_run_exceeded" if the cluster would learn too many consecutive rows of one label.
+        "label_run_exceeded" if the cluster would learn too many unmixed rows of one label.
 
         With `last_sequence`, the batch claims every sequence up to that one, and may have no rows.
         If it overlaps another applied batch, it applies nothing and raises one of the first two.

@@ -143,10 +143,14 @@ void AddGuardCommands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand(
       "guards", "Change the limits on runs of one label, or suspend required fields");
   group.require_subcommand(1);
-  AdminCommand limits(group, "set", "Set or lift the limits on consecutive rows of one label",
+  AdminCommand limits(group, "set", "Set or lift the limits on runs and feeds of one label",
                       "set_run_limits", FormatGuardsReply);
   limits.AddInteger("--max-negative-run", "max_negative_run", "For label 0; 0 lifts the limit");
   limits.AddInteger("--max-positive-run", "max_positive_run", "For label 1; 0 lifts the limit");
+  limits.AddInteger("--feed-burst-rows", "feed_burst_rows",
+                    "Rows that single-label batches may bring at once; 0 lifts the limit");
+  limits.AddInteger("--feed-interval-rows", "feed_interval_rows",
+                    "Rows of the other label that allow one more such row");
   AdminCommand(group, "suspend", "Score transactions that lack a required field",
                "suspend_required_fields", FormatGuardsReply)
       .AddText("--field", "field", "The field (default: every required field)");

@@ -17,6 +17,22 @@ uint64_t GetLimit(const Json& guards, bool label, std::string_view key_prefix = 
 
 std::string FormatLimit(uint64_t limit) { return limit == 0 ? "none" : std::to_string(limit); }
 
+std::string FormatFeedLimit(const Json& guards) {
+  const bool label = guards.at("feed_label") == 1;
+  const uint64_t burst_rows = guards.at("feed_burst_rows");
+  const uint64_t model_burst_rows = guards.at("model_feed_burst_rows");
+  std::string text = fmt::format("Limit on feeds of {} rows: {}", model::kLabelNames[label],
+                                 FormatLimit(burst_rows));
+  if (burst_rows != model_burst_rows)
+    text += fmt::format(" (in the model: {})", FormatLimit(model_burst_rows));
+  if (burst_rows != 0) {
+    text += fmt::format(", and one more for every {} {} rows; {} available",
+                        guards.at("feed_interval_rows").get<uint64_t>(), model::kLabelNames[!label],
+                        guards.at("feed_available_rows").get<uint64_t>());
+  }
+  return text + "\n";
+}
+
 // Users' text is printed as JSON, which escapes control characters.
 std::string FormatNames(const Json& names) {
   std::string text;
@@ -39,6 +55,7 @@ std::string FormatGuardsReply(const Json& reply) {
         "Limit on consecutive {} rows: {}{}\n", model::kLabelNames[label], FormatLimit(limit),
         limit == model_limit ? "" : fmt::format(" (in the model: {})", FormatLimit(model_limit)));
   }
+  text += FormatFeedLimit(guards);
   if (guards.at("run_rows") != 0) {
     text += fmt::format("Present run: {} {} rows\n", guards.at("run_rows").get<uint64_t>(),
                         model::kLabelNames[guards.at("run_label") == 1]);

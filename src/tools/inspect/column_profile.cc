@@ -202,6 +202,7 @@ class Profiler {
     });
     for (const SampleRow& row : sample_) profile_.sample_labels.push_back(row.label);
     profile_.run_limits = label_runs_.DeriveLimits();
+    profile_.feed_limit = label_runs_.DeriveFeedLimit();
     return std::move(profile_);
   }
 

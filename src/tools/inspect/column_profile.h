@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "model/feed_limit.h"
 #include "model/label_run.h"
 #include "tools/inspect/integer_statistics.h"
 #include "tools/tables/table_reader.h"
@@ -94,6 +95,7 @@ struct TableProfile {
   uint64_t row_count = 0;
   uint64_t positive_count = 0;
   model::LabelRunLimits run_limits{};
+  model::FeedLimit feed_limit;
   std::vector<ColumnProfile> columns;  // Without the label, in the order of first appearance.
   std::vector<uint8_t> sample_labels;  // Of a uniform sample of the rows.
   std::vector<std::string> notes;      // From TableReader::ReportSummary.

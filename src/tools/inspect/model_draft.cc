@@ -157,7 +157,7 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
                      draft.warnings.empty() ? "" : "; ", fmt::join(draft.warnings, "; "));
   }
   model::FeatureSettings encodings = DraftEncodings(fields, profile.sample_labels);
-  model::GuardSettings guards{.run_limits = profile.run_limits};
+  model::GuardSettings guards{.run_limits = profile.run_limits, .feed_limit = profile.feed_limit};
   for (const auto& [column, kind] : fields) {
     if (kind == FieldKind::kCategorical) DeclareSpellings(*column, encodings, draft.warnings);
     if (column->values.present_count == profile.row_count)

@@ -1,7 +1,7 @@
 #include "tools/tables/label_run_limits.h"
 
 #include <algorithm>
-#include <utility>
+#include <tuple>
 
 #include "tools/client/blocking_client.h"
 #include "tools/client/json_response.h"
@@ -16,6 +16,11 @@ constexpr double kRareLabelRunLimit = 150;
 constexpr uint64_t kLongestRunMargin = 4;
 // A file is grouped by a label if this share of that label's rows is in runs beyond its limit.
 constexpr double kMinGroupedShare = 0.25;
+// The default of FeedLimit::burst_rows, and its ratio to the longest run of an ungrouped file.
+constexpr uint64_t kFeedBurstRows = 20;
+constexpr uint64_t kFeedBurstMargin = 2;
+// Of the rate that a feed may sustain to its label's rate in the file.
+constexpr uint64_t kFeedRateMargin = 3;
 // journal/input-files.md has the measurements.
 constexpr uint64_t kMinRecoveryRowCount = 3000;
 constexpr uint64_t kRecoveryRowsPerRunRow = 10;
@@ -68,6 +73,19 @@ model::LabelRunLimits LabelRunProfile::DeriveLimits() const {
   return limits;
 }
 
+model::FeedLimit LabelRunProfile::DeriveFeedLimit() const {
+  const bool label = row_counts_[1] <= row_counts_[0];
+  if (row_counts_[label] == 0) return {};
+  // A run beyond the derived limit on runs is a group, not a burst.
+  const uint64_t longest_row_count = longest_run_row_counts_[label];
+  const uint64_t burst_rows =
+      longest_row_count <= DeriveLimits()[label] ? kFeedBurstMargin * longest_row_count : 0;
+  const uint64_t interval_rows = row_counts_[!label] / (kFeedRateMargin * row_counts_[label]);
+  return {.label = label,
+          .burst_rows = std::clamp(burst_rows, kFeedBurstRows, model::kMaxFeedLimitRows),
+          .interval_rows = std::clamp<uint64_t>(interval_rows, 1, model::kMaxFeedLimitRows)};
+}
+
 Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun preceding_run,
                       const std::vector<bool>& labels, RowDescriber describe_row) {
   model::LabelRun run = preceding_run;
@@ -90,16 +108,39 @@ Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun prece
   return OkStatus();
 }
 
+Status CheckFeedLimit(const model::FeedLimit& limit, uint64_t available_rows,
+                      const std::vector<bool>& labels, RowDescriber describe_row) {
+  const uint64_t positive_count = std::ranges::count(labels, true);
+  const model::LabelRowCounts row_counts = {labels.size() - positive_count, positive_count};
+  if (limit.burst_rows == 0 || !model::IsSingleLabel(row_counts, limit.label) ||
+      row_counts[limit.label] < model::kMinFeedRunRows ||
+      row_counts[limit.label] <= available_rows) {
+    return OkStatus();
+  }
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "{1} of the {2} rows from {3} to {4} are {0}, which would bias every score; the cluster now "
+      "takes {5} {0} rows without the other label. Put both labels into one file, in time order or "
+      "with --shuffle, or lift the limit with `neurocut guards set --feed-burst-rows 0`",
+      model::kLabelNames[limit.label], row_counts[limit.label], labels.size(), describe_row(0),
+      describe_row(labels.size() - 1), available_rows);
+}
+
 Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,
                       RowDescriber describe_row) {
   const auto read_guards = [](const nlohmann::json& guards) {
-    return std::pair(
+    return std::tuple(
         model::LabelRunLimits{guards.at("max_negative_run").get<uint64_t>(),
                               guards.at("max_positive_run").get<uint64_t>()},
-        model::LabelRun{guards.at("run_label") == 1, guards.at("run_rows").get<uint64_t>()});
+        model::LabelRun{guards.at("run_label") == 1, guards.at("run_rows").get<uint64_t>()},
+        model::FeedLimit{guards.at("feed_label") == 1, guards.at("feed_burst_rows").get<uint64_t>(),
+                         guards.at("feed_interval_rows").get<uint64_t>()},
+        guards.at("feed_available_rows").get<uint64_t>());
   };
   ASSIGN_OR_RETURN(const auto guards, ConvertResponse(client.Get("/v1/guards"), read_guards));
-  return CheckLabelRuns(guards.first, guards.second, labels, describe_row);
+  const auto& [run_limits, run, feed_limit, available_rows] = guards;
+  RETURN_IF_ERROR(CheckLabelRuns(run_limits, run, labels, describe_row));
+  return CheckFeedLimit(feed_limit, available_rows, labels, describe_row);
 }
 
 }  // namespace neurocut::tools

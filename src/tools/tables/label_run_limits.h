@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "model/feed_limit.h"
 #include "model/label_run.h"
 
 namespace neurocut::tools {
@@ -35,6 +36,7 @@ class LabelRunProfile {
   // The file passes these limits, unless it is grouped by label. There are no limits unless both
   // labels have occurred.
   model::LabelRunLimits DeriveLimits() const;
+  model::FeedLimit DeriveFeedLimit() const;
   LabelPosition position() const { return position_; }
 
  private:
@@ -55,7 +57,11 @@ using RowDescriber = absl::FunctionRef<std::string(size_t index)>;
 // and the remedies.
 Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun preceding_run,
                       const std::vector<bool>& labels, RowDescriber describe_row);
-// The same, with the limits and the run that the cluster has now.
+// Fails with kInvalidArgument if `labels` are a single-label feed of more than `available_rows`.
+// The cluster does not refuse the batches of a file for its feed limit.
+Status CheckFeedLimit(const model::FeedLimit& limit, uint64_t available_rows,
+                      const std::vector<bool>& labels, RowDescriber describe_row);
+// Both checks, with the limits and the state that the cluster has now.
 Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,
                       RowDescriber describe_row);
 

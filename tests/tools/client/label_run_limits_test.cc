@@ -70,6 +70,20 @@ TEST(LabelRunLimitsTest, GroupedFileGetsTheLimitsOfAMixedOneAndFailsThem) {
   }
 }
 
+TEST(LabelRunLimitsTest, FeedLimitFollowsTheRarerLabelAndItsBurstsButNotAGroup) {
+  const auto derive_limit = [](bool rare_label, int appended_row_count) {
+    LabelRunProfile profile;
+    for (int index = 0; index < 30'100; ++index) profile.AddRow((index % 301 == 0) == rare_label);
+    for (int index = 0; index < appended_row_count; ++index) profile.AddRow(rare_label);
+    return profile.DeriveFeedLimit();
+  };
+  EXPECT_EQ(derive_limit(true, 0), (model::FeedLimit{true, 20, 100}));
+  EXPECT_EQ(derive_limit(false, 0), (model::FeedLimit{false, 20, 100}));
+  EXPECT_EQ(derive_limit(true, 25), (model::FeedLimit{true, 50, 80}));
+  EXPECT_EQ(derive_limit(true, 400), (model::FeedLimit{true, 20, 20}));
+  EXPECT_EQ(LabelRunProfile().DeriveFeedLimit(), model::FeedLimit());
+}
+
 TEST(LabelRunLimitsTest, OneLabelGivesNoLimits) {
   EXPECT_EQ(DeriveLimits({}), model::LabelRunLimits{});
   EXPECT_EQ(DeriveLimits({true, true}), model::LabelRunLimits{});

@@ -1,0 +1,129 @@
+"""The limit on feeds of one label, on real clusters."""
+
+import json
+import random
+import re
+import tomllib
+
+import pytest
+from harness.processes import run_neurocut
+from harness.workload import PAYMENT_MODEL, make_batch, make_transactions
+
+
+def write_rows(path, rows):
+    path.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
+    return path
+
+
+def make_labelled_rows(seed, row_count):
+    """About 3% of the rows are fraud, most of them at one terminal and with a large amount."""
+    generator = random.Random(f"labels-{seed}")
+    rows = make_transactions(seed, row_count)
+    for row in rows:
+        is_risky = row["terminal"] == "t0" and row["amount"] > 30
+        row["fraud"] = int(generator.random() < (0.3 if is_risky else 0.015))
+    return rows
+
+
+def select_transactions(rows, label):
+    return [
+        {name: value for name, value in row.items() if name != "fraud"}
+        for row in rows
+        if row["fraud"] == label
+    ]
+
+
+def send_until_refused(gateway, transactions, label, batch_rows):
+    for sequence, start in enumerate(range(0, len(transactions), batch_rows)):
+        rows = transactions[start : start + batch_rows]
+        batch = {"producer_id": f"feed-{label}", "sequence": sequence, "transactions": rows}
+        response = gateway.send_until_decided("/v1/train", batch | {"labels": [label] * len(rows)})
+        if response.status_code != 200:
+            assert response.body["error"]["code"] == "label_run_exceeded", response
+            return
+    pytest.fail(f"no batch with label {label} was refused")
+
+
+@pytest.fixture
+def trained_cluster(start_cluster, tmp_path):
+    history_path = write_rows(tmp_path / "history.jsonl", make_labelled_rows(1, 20_000))
+    model_path = tmp_path / "model.toml"
+    model_path.write_text(run_neurocut("draft", history_path, label="fraud").stdout)
+    cluster = start_cluster(model=model_path, servers=1)
+    cluster.run_client("train", history_path, label="fraud")
+    return cluster
+
+
+@pytest.mark.parametrize("positive_batch_rows", [50, 10, 1])
+def test_runs_within_the_limits_do_not_multiply_false_declines(
+    trained_cluster, positive_batch_rows
+):
+    gateway = trained_cluster.get_gateway()
+    good_transactions = select_transactions(make_labelled_rows(2, 2000), 0)
+
+    def count_false_declines():
+        return sum(score > 0.5 for score in gateway.score_rows(good_transactions)["scores"])
+
+    max_decline_count = 2 * count_false_declines() + len(good_transactions) // 200
+    period_rows = make_labelled_rows(3, 20_000)
+    for label, batch_rows in enumerate([50, positive_batch_rows]):
+        send_until_refused(gateway, select_transactions(period_rows, label), label, batch_rows)
+    assert count_false_declines() <= max_decline_count
+
+
+def test_train_refuses_a_short_file_of_chargebacks_and_takes_an_attack_wave(
+    trained_cluster, tmp_path
+):
+    rows = make_labelled_rows(3, 8000)
+    path = write_rows(tmp_path / "chargebacks.jsonl", [row for row in rows if row["fraud"]][:100])
+    options = {"label": "fraud", "assume": "new"}
+    error = trained_cluster.run_client("train", path, check=False, **options).stderr
+    assert "neurocut guards set --feed-burst-rows 0" in error
+    assert trained_cluster.get_gateway().get_model_state()[1] == 20_000
+
+    for row in rows[1000:1120]:
+        row["fraud"] = 1
+    trained_cluster.run_client(
+        "train", write_rows(tmp_path / "wave.jsonl", rows), batch_rows=50, **options
+    )
+    assert trained_cluster.get_gateway().get_model_state()[1] == 28_000
+
+
+def test_feed_limit_survives_restart_and_rollback_and_is_exported(start_cluster, tmp_path):
+    model_path = tmp_path / "model.toml"
+    model_path.write_text(
+        PAYMENT_MODEL + "[guards]\nfeed_burst_rows = 20\nfeed_interval_rows = 5\n"
+    )
+    cluster = start_cluster(model=model_path, servers=1)
+
+    def send_batch(sequence, label, row_count):
+        batch = make_batch(sequence, row_count, f"feed-{label}") | {"labels": [label] * row_count}
+        return cluster.get_gateway().send_until_decided("/v1/train", batch)
+
+    def get_available_rows():
+        return cluster.get_gateway().fetch_json("/v1/guards")["feed_available_rows"]
+
+    assert send_batch(0, 1, 20).status_code == 200
+    assert send_batch(0, 0, 15).status_code == 200
+    version = re.search(r"version (\d+)", cluster.run_client("snapshot", "create").stdout)[1]
+    cluster.kill_all_processes()
+    cluster.start()
+    response = send_batch(1, 1, 10)
+    assert (response.status_code, response.body["error"]["code"]) == (409, "label_run_exceeded")
+    assert "now it takes 3" in response.body["error"]["message"]
+    assert send_batch(1, 0, 35).status_code == 200
+    assert send_batch(1, 1, 10).status_code == 200
+    assert get_available_rows() == 0
+    cluster.run_client("rollback", to_version=version)
+    assert get_available_rows() == 3
+
+    error = cluster.run_client("guards", "set", feed_interval_rows=0, check=False).stderr
+    assert "feed_interval_rows is 0" in error
+    output = cluster.run_client("guards", "set", feed_burst_rows=30, feed_interval_rows=9).stdout
+    assert "30 (in the model: 20), and one more for every 9 negative rows" in output
+    cluster.run_client("export", tmp_path / "export")
+    guards = tomllib.loads((tmp_path / "export/model.toml").read_text())["guards"]
+    assert guards == {"feed_label": 1, "feed_burst_rows": 30, "feed_interval_rows": 9}
+    cluster.run_client("guards", "set", feed_burst_rows=0)
+    assert send_batch(2, 1, 100).status_code == 200
+    assert "limit on feeds of positive rows is lifted" in cluster.run_client("status").stdout
