@@ -1,7 +1,5 @@
 # Committing without late replicas
 
-**Not in the product.** Commit 6b64fc2f has this design, and the next commit reverts it, because of the first two items of [What remains](#what-remains).
-
 ## Problem
 
 On [noisy hosts](noisy-hosts.md), the largest wait of a step was for the last replica's `Prepared`: 78 of 422 ms ([step-traces.md](step-traces.md)).
@@ -9,7 +7,7 @@ That replica computes nothing that the step needs. A late one was evicted, and r
 
 ## Design
 
-The section "Lagging replicas" of docs/protocol.md in 6b64fc2f has the rules. Only the chosen options were built; the others were reasoned.
+[protocol.md](../docs/protocol.md#lagging-replicas) has the rules. Only the chosen options were built; the others were reasoned.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -21,8 +19,8 @@ The section "Lagging replicas" of docs/protocol.md in 6b64fc2f has the rules. On
 
 The batching is also a grace period: on quiet hosts, a group usually sends one report.
 
-A contributor need not be in the quorum. Its passes verify the checksums of what they read, and an owner's overwritten values are still compared
-with another replica's. A contributor's error that the checksums miss can now commit, and is then corrected by the replay that follows its scrub.
+Contributors must be in the quorum too. The first version left them out, so a contributor's memory error that the checksums miss could commit, and was only
+corrected by a later replay. Sending a hash of the touched cells with the gradients would avoid the wait, but costs a cache miss for each gradient at both ends.
 
 ## Results
 
@@ -57,14 +55,28 @@ The rates without a fault ranged from 1,700 to 4,100 rows a second before, and f
 - A server that ran 10 ms of every 100 was no longer named as slow. We first blamed the blind spot of a lone router, and that fix changed nothing. Each stall
   had become two samples under the limit of 50 ms: 42 ms until a hedge, and then the lag. `StepDelays` now adds them.
 
-## What remains
+## A lagging survivor
 
-**A lagging survivor interrupts service.** With 2 x 3 servers, one replica of each group was paused or cut off for 90 ms, and then the other two were killed.
-Commits and scores stopped for 4.3 s in 4 of 4 runs, against 0.1 to 0.4 s in e6a0ecc. [failures.md](../docs/failures.md#service-continues) promises service with one healthy
-server of each group. The survivor lacks a committed step, so the log must be replayed, and `Recovery::MaySupplyState` probably first waits for the
-silent holders. Not waiting for a holder whose connection is refused would shorten the outage. Only waiting for every replica removes it.
+With 2 x 3 servers, one replica of each group was paused for 90 ms, and then the other two were killed. The first version stopped commits and scores for 4.3 s in 4 of 4 runs,
+against 0.1 to 0.4 s in e6a0ecc, and was reverted. `Recovery` waited 4.2 s for the silent holders, and then restored a checkpoint on every server.
 
-**Its checks are incomplete.** The simulation's `OwnershipChecker` checks neither the half of the scorers nor the whole view for a large batch.
-The planted bugs and the system tests of rollbacks, exports and restarts were not run. A check of 125,030 client requests under faults found no wrong answer.
+| Option | Result |
+|---|---|
+| Do not wait for a holder whose connection is refused | Not built. It misses silent holders, and still replays a whole checkpoint interval. |
+| The other groups undo their steps, and all replay | Not built. Exports, checkpoints and handles assume that a replica's version only grows. |
+| A partial replay: the other groups read old versions, and prepare nothing | Chosen. It is so cheap that it waits for no holder. |
 
-Joiners and the readmission backoff remain, since contributors are still evicted. They can go once a late contributor costs only its own passes.
+Real processes, one run for each fault, with a check of 13,178 requests:
+
+| The survivor was | The holders were | Commit gap, s | Score gap, s |
+|---|---|---|---|
+| Paused | Killed | 0.10 and 0.14 | 0.11 |
+| Cut off | Killed | 0.42 | 0.39 |
+| Cut off | Cut off | 0.47 | 0.72 |
+
+The simulation found three errors:
+
+- Dead servers that had not yet left the view counted as holders, and others were admitted on their last reports. That took 1.3 s. Both now need a server that answers pings.
+- A coordinator that took over during a full replay admitted servers that held the position, into groups that it thought were ahead. They declined for ever. The view now only shrinks during a partial replay.
+- A leader's report was lost after it had acknowledged the members. It still waited for a dropped member, so it never answered that it was idle, and the attempt
+  lasted until its timeout: 80 s in a replay that had failed often. A leader now repeats its entries when the coordinator asks.

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kLoadSampleInterval = 1s;
 // While workers add gradients.
 constexpr Duration kMemoryCheckInterval = 10ms;
+// Further requests are declined, and so go to another replica.
+constexpr size_t kMaxHeldRequestCount = 256;
 
 }  // namespace
 
@@ -46,6 +48,9 @@ void ServerCompute::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kPrepared:
       return attempts_.HandlePrepared(sender, message.prepared());
     case wire::Envelope::kAttemptQuery:
+      if (!message.attempt_query().has_unresponsive_server()) {
+        attempts_.RepeatReport(message.attempt_query().attempt());
+      }
       return stalls_.HandleQuery(sender, message.attempt_query(),
                                  router_.HasPasses(message.attempt_query().attempt()) ||
                                      attempts_.OwesReport(message.attempt_query().attempt()));
@@ -55,9 +60,17 @@ void ServerCompute::HandleMessage(NodeId sender, wire::Envelope& message) {
 }
 
 void ServerCompute::HandleStageRequest(NodeId router, wire::StageRequest& request) {
-  replica_.CommitThrough(state::CommittedStateId(request.state()));
+  replica_.StartCommit(state::CommittedStateId(request.state()));
+  if (replica_.IsCatchingUpTo(request.state()) && held_requests_.size() < kMaxHeldRequestCount) {
+    held_requests_.emplace_back(router, std::move(request));
+    return;
+  }
   const state::StateHandle state = replica_.FindCommitted(request.state());
   const bool is_training = request.pass_class() == wire::TRAINING;
+  // During a replay, scoring requests name a state that no peer holds yet.
+  if (is_training || request.state().attempt() == attempts_.newest_id()) {
+    storage_.ObserveCommittedVersion(Version(request.state().version()));
+  }
   // Declining would fail the attempt on this server.
   if (is_training && attempts_.IsOverMemoryBudget(request.attempt())) return;
   const auto gradients = is_training ? attempts_.JoinAttempt(request) : nullptr;
@@ -73,8 +86,18 @@ void ServerCompute::HandleStageRequest(NodeId router, wire::StageRequest& reques
       dataflow::StageContext{replica_.partition(), state->version(), state, gradients});
 }
 
+void ServerCompute::ReleaseHeldRequests() {
+  if (held_requests_.empty() || replica_.IsCatchingUpTo(held_requests_.front().second.state())) {
+    return;
+  }
+  for (auto& [router, request] : std::exchange(held_requests_, {})) {
+    HandleStageRequest(router, request);
+  }
+}
+
 void ServerCompute::HandlePrepare(const wire::Envelope& message) {
   const wire::Prepare& prepare = message.prepare();
+  storage_.ObserveCommittedVersion(Version(prepare.base().version()));
   slice_scheduler_.ObserveCommit(environment_.GetTime() - prepare.version_age_ms() * 1ms);
   stalls_.ObserveAttempt(prepare.attempt(), NodeId(prepare.coordinator()), prepare.timeout_scale());
   router_.ObserveAttempt(prepare.attempt());
@@ -91,6 +114,7 @@ void ServerCompute::AccountWorkerTime(TimePoint now) {
 }
 
 TimePoint ServerCompute::Advance(TimePoint start_time) {
+  ReleaseHeldRequests();
   const TimePoint deadline =
       std::min({router_.Advance(), attempts_.AwaitMembers(), stalls_.Advance()});
   if (storage_.ComputeExportSlice(/*is_idle=*/false) || ComputeSlice() ||
@@ -110,10 +134,12 @@ bool ServerCompute::ComputeSlice() {
   stages_.SetOverdueWork(overdue);
   // Only this thread can lead a preparation, and the workers can score meanwhile.
   overdue.has_step |= threads_.thread_count() > 1 && attempts_.IsPreparing();
+  overdue.has_step |= replica_.is_catching_up();
   const bool has_computed =
       slice_scheduler_.ComputeSlice(overdue, [this](wire::PassClass pass_class) {
         return (pass_class == wire::TRAINING &&
-                (attempts_.ComputeSlice() || storage_.ComputeRollbackSlice())) ||
+                (attempts_.ComputeSlice() || storage_.ComputeCatchUpSlice() ||
+                 storage_.ComputeRollbackSlice())) ||
                stages_.ComputeSlice(pass_class);
       });
   if (has_computed) slice_scheduler_.ObserveSliceDuration(environment_.GetTime() - start_time);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/thread_pool.h"
@@ -57,6 +58,7 @@ class ServerCompute {
   };
 
   void HandleStageRequest(NodeId router, wire::StageRequest& request);
+  void ReleaseHeldRequests();
   void HandlePrepare(const wire::Envelope& message);
   bool ComputeSlice();
   void SampleLoad();
@@ -72,6 +74,8 @@ class ServerCompute {
   dataflow::StageRunner stages_;
   training::TrainingRouter router_;
   dataflow::SliceScheduler slice_scheduler_;
+  // With their routers. They name the state to which the replica is catching up.
+  std::vector<std::pair<NodeId, wire::StageRequest>> held_requests_;
 
   Duration compute_time_{};
   std::optional<TimePoint> worker_start_time_;  // Since when only the workers have been computing.

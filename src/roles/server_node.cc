@@ -74,7 +74,7 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
   const bool has_state_changed =
       !channel_.desired_state() || channel_.desired_state()->state() != desired_state.state();
   if (!channel_.AcceptDesiredState(desired_state)) return;
-  replica_.CommitThrough(state::CommittedStateId(desired_state.state()));
+  replica_.StartCommit(state::CommittedStateId(desired_state.state()));
   const bool has_state = replica_.FindCommitted(desired_state.state()) != nullptr;
   // The coordinator waits for the answer if it is wrong about the server, or has no view of it.
   const wire::SyncPlan& sync = desired_state.sync();
@@ -108,6 +108,7 @@ void ServerNode::SendStatus() {
   wire::ServerStatus status;
   if (const std::optional<wire::DesiredState>& desired_state = channel_.desired_state();
       desired_state && !replica_.FindCommitted(desired_state->state()) &&
+      !replica_.IsCatchingUpTo(desired_state->state()) &&
       !(replica_.is_open() && !desired_state->sync().is_restoring() &&
         replica_.newest()->id.version() > desired_state->state().version())) {
     *status.mutable_sync()->mutable_missing_state() = desired_state->state();

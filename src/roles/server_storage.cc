@@ -105,6 +105,7 @@ void ServerStorage::FillStatus(wire::ServerStatus& status) const {
   if (replica_.is_open()) {
     *status.mutable_state() = replica_.newest()->id;
     status.set_digest(replica_.newest()->digest);
+    status.mutable_sync()->set_oldest_version(replica_.oldest_version().value());
     report.set_connection_count(replica_.partition().connection_count());
     report.set_parameter_bytes(replica_.partition().GetMemoryBytes() +
                                export_source_.GetMemoryBytes());
@@ -112,7 +113,7 @@ void ServerStorage::FillStatus(wire::ServerStatus& status) const {
     report.set_sampled_input_count(usage.sampled_count);
     report.set_used_input_count(usage.used_count);
   }
-  status.mutable_sync()->set_is_following(synchronizer_.is_following());
+  status.mutable_sync()->set_is_following(synchronizer_.IsFollowing());
   rollback_.FillStatus(status);
 
   wire::StorageStatus& storage = *status.mutable_storage();

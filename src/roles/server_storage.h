@@ -50,12 +50,14 @@ class ServerStorage {
   // Removes `state`, whose commit was lost, from the disk and from memory.
   void DiscardLostState(const wire::StateId& state);
   void ObserveTrainingPass(Version base_version) { scrubber_.ObserveTrainingPass(base_version); }
+  void ObserveCommittedVersion(Version version) { synchronizer_.ObserveCommittedVersion(version); }
 
   void DiscardExpiredStates();
   TimePoint AdvanceScrub() { return scrubber_.Advance(); }
   // Of states to and from peers, and of checkpoints to disks.
   TimePoint AdvanceTransfers();
-  // Both return false if there was no work.
+  // These return false if there was no work.
+  bool ComputeCatchUpSlice() { return synchronizer_.ComputeSlice(); }
   bool ComputeRollbackSlice() { return rollback_.ComputeSlice(); }
   bool ComputeExportSlice(bool is_idle) { return export_source_.ComputeSlice(is_idle); }
 

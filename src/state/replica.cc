@@ -64,13 +64,27 @@ std::unique_ptr<engine::Partition> Replica::Close() {
 }
 
 void Replica::CommitThrough(const CommittedStateId& id) {
+  StartCommit(id);
+  while (IsCatchingUpTo(id.value())) ComputeCatchUpSlice().IgnoreError();
+}
+
+void Replica::StartCommit(const CommittedStateId& id) {
   if (!prepared_ || prepared_->id.attempt() != id.value().attempt() ||
       prepared_->id.version() > id.value().version()) {
     return;
   }
   if (prepared_->id != id.value()) RenamePreparedState(id.value());
+  is_prepared_state_committed_ = true;
   // A failure discards the prepared state, which the server then reports as missing.
-  PromotePreparedState().IgnoreError();
+  if (is_prepared_state_complete_) ComputeCatchUpSlice().IgnoreError();
+}
+
+Status Replica::ComputeCatchUpSlice() {
+  NEUROCUT_CHECK(is_catching_up());
+  ASSIGN_OR_RETURN(const bool is_complete, ComputePreparationSlice());
+  if (!is_complete) return OkStatus();
+  is_prepared_state_committed_ = false;
+  return PromotePreparedState();
 }
 
 StateHandle Replica::FindCommitted(const wire::StateId& id) const {
@@ -102,10 +116,11 @@ void Replica::Prepare(ReplicaState state, std::vector<std::string> deltas) {
   std::ranges::transform(state.range_digests, state.range_changes.digest_changes(),
                          state.range_digests.begin(), std::plus());
   prepared_ = std::move(state);
+  is_prepared_state_complete_ = is_prepared_state_committed_ = false;
 }
 
 StatusOr<bool> Replica::ComputePreparationSlice() {
-  // CommitThrough discards the prepared state if it cannot complete it.
+  // ComputeCatchUpSlice discards the prepared state if it cannot complete it.
   if (!prepared_) return MakeError(StatusCode::kAborted, "the prepared state has been discarded");
   const size_t previous_change_count = partition_->GetLastChangeCount();
   StatusOr<bool> is_complete = partition_->ComputePreparationSlice(threads_);
@@ -119,7 +134,8 @@ StatusOr<bool> Replica::ComputePreparationSlice() {
   const auto mismatch =
       std::ranges::mismatch(hashes, prepared_->range_changes.overwritten_hashes());
   const bool has_mismatch = mismatch.in1 != hashes.end();
-  if (is_complete.ok() && !has_mismatch) return true;
+  is_prepared_state_complete_ = is_complete.ok() && !has_mismatch;
+  if (is_prepared_state_complete_) return true;
   DiscardPreparedState();
   if (!has_mismatch) return is_complete;
   mismatched_range_ = mismatch.in1 - hashes.begin();
@@ -137,20 +153,15 @@ void Replica::RenamePreparedState(const wire::StateId& id) {
 
 void Replica::DiscardPreparedState() {
   prepared_.reset();
+  is_prepared_state_complete_ = is_prepared_state_committed_ = false;
   const ThreadPool::BackgroundPause pause(threads_);
   partition_->DiscardPreparedVersion();
 }
 
-Status Replica::Append(ReplicaState state, std::vector<std::string> deltas) {
-  Prepare(std::move(state), std::move(deltas));
-  return PromotePreparedState();
-}
-
 Status Replica::PromotePreparedState() {
   const ThreadPool::BackgroundPause pause(threads_);
-  for (bool is_complete = false; !is_complete;) {
-    ASSIGN_OR_RETURN(is_complete, ComputePreparationSlice());
-  }
+  NEUROCUT_CHECK(is_prepared_state_complete_);
+  is_prepared_state_complete_ = false;
   RETURN_IF_ERROR(partition_->PromotePreparedVersion());
   undo_log_.push_back({std::make_shared<ReplicaState>(*std::exchange(prepared_, std::nullopt)),
                        environment_.GetTime(),
@@ -170,6 +181,7 @@ void Replica::TrimUndoLog() {
 
 void Replica::CheckInvariants() const {
   NEUROCUT_CHECK(is_open() == !undo_log_.empty());
+  NEUROCUT_CHECK(prepared_ || (!is_prepared_state_complete_ && !is_prepared_state_committed_));
   if (!is_open()) {
     NEUROCUT_CHECK(!prepared_);
     return;

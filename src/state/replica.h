@@ -20,7 +20,7 @@ struct ReplicaState {
   wire::StateId id;
   model::Digest digest = 0;          // The partition's share.
   wire::RangeChanges range_changes;  // Of the deltas that made this state, if any did.
-  // Their sum is `digest`. Stage and Append derive them from `range_changes`.
+  // Their sum is `digest`. Prepare derives them from `range_changes`.
   std::vector<model::Digest> range_digests;
   std::optional<wire::AttemptId> rollback_id;  // If this server prepared it for a RollbackTarget.
   bool is_from_local_checkpoint = false;       // Loading it has verified that checkpoint's digest.
@@ -62,6 +62,7 @@ class Replica {
   // These require is_open().
   engine::Partition& partition() { return *partition_; }
   const StateHandle& newest() const { return undo_log_.back().state; }
+  Version oldest_version() const { return undo_log_.front().state->version(); }
   const std::optional<ReplicaState>& prepared() const { return prepared_; }
   // The partition's share of the initial network's digest.
   model::Digest initial_digest() const { return initial_digest_; }
@@ -80,7 +81,18 @@ class Replica {
   // Promotes the prepared state if it is of the attempt of `id`. No commit message exists: whatever
   // names a committed state proves that its attempt committed. The state takes the version of `id`,
   // which is later than the prepared one if empty steps have committed during the preparation.
+  // It computes all remaining slices of the preparation.
   void CommitThrough(const CommittedStateId& id);
+  // Like CommitThrough, but leaves the remaining slices, if any, to ComputeCatchUpSlice.
+  void StartCommit(const CommittedStateId& id);
+  // Whether the prepared state is committed, and has remaining slices.
+  bool is_catching_up() const { return is_prepared_state_committed_; }
+  bool IsCatchingUpTo(const wire::StateId& id) const {
+    return is_catching_up() && prepared_->id == id;
+  }
+  // Requires is_catching_up(). Promotes the state after its last slice. Fails like
+  // ComputePreparationSlice.
+  Status ComputeCatchUpSlice();
   // Returns nullptr if the state is not readable. A prepared state never is.
   StateHandle FindCommitted(const wire::StateId& id) const;
   // The state that followed `id`, or nullptr.
@@ -101,8 +113,6 @@ class Replica {
   // Requires a prepared state. `id` must be of the same or a later attempt, on the same base.
   void RenamePreparedState(const wire::StateId& id);
   void DiscardPreparedState();
-  // Makes a committed successor of the newest state readable. Fails like ComputePreparationSlice.
-  Status Append(ReplicaState state, std::vector<std::string> deltas);
 
   // Frees the states that are old and have no handle.
   void TrimUndoLog();
@@ -117,7 +127,6 @@ class Replica {
     uint64_t cumulative_bytes = 0;  // Of the steps from the opened state to this one.
   };
 
-  // Does any remaining slices first, and fails like them.
   Status PromotePreparedState();
 
   runtime::Environment& environment_;
@@ -126,6 +135,9 @@ class Replica {
   std::deque<UndoLogEntry> undo_log_;      // Oldest first. Not empty while the replica is open.
   std::optional<ReplicaState> prepared_;   // Always based on the newest state.
   TimePoint trim_horizon_ = kDistantPast;  // Of the last TrimUndoLog.
+  // Both are false without a prepared state.
+  bool is_prepared_state_complete_ = false;
+  bool is_prepared_state_committed_ = false;
   model::Digest initial_digest_ = 0;
   uint32_t mismatched_range_ = 0;
   uint64_t change_count_ = 0;

@@ -46,6 +46,26 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
   desired_state_ = desired_state;
   if (desired_state.sync().is_in_view() || desired_state.sync().is_restoring())
     is_following_ = false;
+  if (!IsInView() || desired_state.sync().is_restoring()) committed_version_ = Version();
+  if (desired_state.sync().is_restoring()) {
+    copied_steps_.clear();
+  } else {
+    ObserveCommittedVersion(Version(desired_state.state().version()));
+  }
+  if (replica_.FindCommitted(desired_state.state())) has_been_current_ = true;
+}
+
+void Synchronizer::ObserveCommittedVersion(Version version) {
+  committed_version_ = std::max(committed_version_, version);
+}
+
+bool Synchronizer::IsBehindView() const {
+  return replica_.is_open() && replica_.newest()->version() < committed_version_;
+}
+
+bool Synchronizer::IsFollowing() const {
+  if (!IsInView()) return is_following_;
+  return IsBehindView() && has_been_current_ && !needs_transfer_ && !transfer_;
 }
 
 TimePoint Synchronizer::Advance() {
@@ -85,7 +105,8 @@ bool Synchronizer::ChooseRequest() {
                             !std::exchange(has_tried_local_checkpoint_, true);
       StartTransfer(is_local ? environment_.self() : ChooseSource(desired_state.sync().sources()),
                     is_local);
-    } else if (!desired_state.sync().is_in_view()) {
+    } else if ((!IsInView() || IsBehindView()) && copied_steps_.empty() &&
+               !replica_.is_catching_up()) {
       RequestDelta();
     }
     return true;
@@ -130,7 +151,8 @@ void Synchronizer::StartLoading() {
   export_scanner_.reset();
   if (replica_.is_open()) unfinished_partition_ = replica_.Close();
   transfer_.reset();
-  is_following_ = false;
+  copied_steps_.clear();
+  is_following_ = has_been_current_ = false;
   is_job_running_ = true;
   const runtime::Topology& topology = environment_.topology();
   runtime::RunJobWithResult(
@@ -170,35 +192,62 @@ void Synchronizer::RequestDelta() {
   wire::Envelope message;
   *message.mutable_delta_request()->mutable_after() = replica_.newest()->id;
   environment_.Send(ChooseSource(desired_state_->sync().sources()), message);
-  retry_time_ = environment_.GetTime() + environment_.tuning().GetReplyTimeout();
+  // Outside the view, the source may have to wait for the next step.
+  const runtime::Tuning& tuning = environment_.tuning();
+  retry_time_ =
+      environment_.GetTime() + (IsInView() ? tuning.pause_timeout : tuning.GetReplyTimeout());
 }
 
 void Synchronizer::HandleDeltaReply(const wire::DeltaReply& reply) {
-  if (!replica_.is_open() || transfer_) return;
+  if (!replica_.is_open() || transfer_ || !copied_steps_.empty()) return;
   retry_time_ = kDistantPast;
-  if (!ApplyStep(reply)) return;
-  bool is_newest = reply.is_newest();
-  for (const wire::DeltaReply& step : reply.later_steps()) {
-    if (!ApplyStep(step)) return;
-    is_newest = step.is_newest();
-  }
-  if (is_newest && !is_following_) report_progress_();
-  is_following_ = is_newest;
+  copied_steps_.push_back(reply);
+  auto& later_steps = *copied_steps_.front().mutable_later_steps();
+  for (wire::DeltaReply& step : later_steps) copied_steps_.push_back(std::move(step));
+  later_steps.Clear();
 }
 
-bool Synchronizer::ApplyStep(const wire::DeltaReply& reply) {
-  if (reply.after() != replica_.newest()->id) return false;
-  if (reply.has_state()) {
-    if (reply.state().version() <= reply.after().version()) return false;
-    const Status status = replica_.Append({reply.state(), reply.digest(), reply.range_changes()},
-                                          {reply.deltas().begin(), reply.deltas().end()});
-    if (status.ok()) return true;
+bool Synchronizer::ComputeSlice() {
+  if (!replica_.is_catching_up()) {
+    if (copied_steps_.empty()) return false;
+    StageNextStep();
+  } else if (const Status status = replica_.ComputeCatchUpSlice(); !status.ok()) {
     // Either end may be corrupt, and a state transfer is verified as a whole.
     environment_.Log(runtime::Severity::kWarning, GetMessage(status));
+    RequireTransfer();
+  } else if (IsInView() && !replica_.is_catching_up()) {
+    report_progress_();
   }
+  return true;
+}
+
+void Synchronizer::StageNextStep() {
+  const wire::DeltaReply& step = copied_steps_.front();
+  if (step.has_state() && replica_.FindCommitted(step.state())) {
+    if (copied_steps_.size() == 1 && !IsInView()) {
+      if (step.is_newest() && !is_following_) report_progress_();
+      is_following_ = step.is_newest();
+      has_been_current_ |= is_following_;
+    }
+    return copied_steps_.pop_front();
+  }
+  if (step.after() != replica_.newest()->id) return copied_steps_.clear();
+  if (!step.has_state()) return RequireTransfer();
+  if (step.state().version() <= step.after().version()) return copied_steps_.clear();
+  // The owners' own deltas may have arrived meanwhile.
+  if (!replica_.prepared() || replica_.prepared()->id.attempt() != step.state().attempt() ||
+      replica_.prepared()->id.version() > step.state().version()) {
+    replica_.Prepare({step.state(), step.digest(), step.range_changes()},
+                     {step.deltas().begin(), step.deltas().end()});
+  }
+  replica_.StartCommit(CommittedStateId(step.state()));
+}
+
+void Synchronizer::RequireTransfer() {
+  copied_steps_.clear();
   needs_transfer_ = true;
   is_following_ = false;
-  return false;
+  if (IsInView()) report_progress_();
 }
 
 void Synchronizer::StartTransfer(NodeId source, bool reads_checkpoint) {
@@ -242,6 +291,8 @@ void Synchronizer::HandleStateTransferReply(const wire::StateTransferReply& repl
     exports_.SuspendLeases();
     newest_written_version_ = replica_.newest()->version();
     unfinished_partition_ = replica_.Close();
+    copied_steps_.clear();
+    has_been_current_ = false;
   }
   // A source that has restored the snapshot of a rollback omits the cells that only the undone
   // steps changed.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -14,7 +15,8 @@
 namespace neurocut::state {
 
 // Brings the replica to the state that the coordinator directs: it loads the initial network, and
-// then copies deltas, a peer's state or a checkpoint.
+// then copies deltas, a peer's state or a checkpoint. A replica in the view copies only the deltas
+// of the steps that have committed without it.
 class Synchronizer {
  public:
   // The reference arguments must outlive this object. `release_replica` must discard every user of
@@ -26,13 +28,18 @@ class Synchronizer {
                std::function<bool()> check_replica, std::function<void()> release_replica,
                std::function<void()> report_progress, std::function<void()> on_loaded);
 
-  // Whether the replica trails a peer by one round trip at most.
-  bool is_following() const { return is_following_; }
+  // See wire::SyncStatus.is_following.
+  bool IsFollowing() const;
+
+  // `version` is that of a committed state which the view holds.
+  void ObserveCommittedVersion(Version version);
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
   void HandleDeltaReply(const wire::DeltaReply& reply);
   void HandleStateTransferReply(const wire::StateTransferReply& reply);
   TimePoint Advance();
+  // Applies a part of a committed step. Returns false if there was none.
+  bool ComputeSlice();
   // Closes the replica, frees its memory and starts again. No job may be running, and none is while
   // the replica is open.
   void LoadInitialNetwork();
@@ -53,8 +60,10 @@ class Synchronizer {
   bool ChooseRequest();
   bool HasLocalCheckpoint(const wire::StateId& state) const;
   void RequestDelta();
-  // Returns false unless the replica has advanced by that step.
-  bool ApplyStep(const wire::DeltaReply& reply);
+  bool IsInView() const { return desired_state_ && desired_state_->sync().is_in_view(); }
+  bool IsBehindView() const;
+  void StageNextStep();
+  void RequireTransfer();
   void StartTransfer(NodeId source, bool reads_checkpoint);
   void SendTransferRequest();
   void FailTransfer();
@@ -93,7 +102,11 @@ class Synchronizer {
   // Outside a restore each process tries that once, because its disk may hang.
   bool has_tried_local_checkpoint_ = false;
   bool needs_transfer_ = false;
-  bool is_following_ = false;
+  bool is_following_ = false;  // Outside the view.
+  // Whether the open replica has been up to date. A restarted server is not merely lagging.
+  bool has_been_current_ = false;
+  Version committed_version_;                  // The newest that the view is known to hold.
+  std::deque<wire::DeltaReply> copied_steps_;  // Of one reply, until they are applied.
   uint64_t source_rotation_;
   // A request is outstanding, or has failed, until then.
   TimePoint retry_time_ = kDistantPast;

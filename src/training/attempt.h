@@ -16,8 +16,12 @@ namespace neurocut::training {
 struct AttemptPlan {
   wire::AttemptId id;
   wire::Record base;
-  std::span<LoggedBatch> batches;        // They must outlive the attempt, which sets their results.
-  runtime::ServerSet view;               // It covers every partition.
+  std::span<LoggedBatch> batches;      // They must outlive the attempt, which sets their results.
+  runtime::ServerSet view;             // It covers every partition.
+  runtime::ServerSet lagging_servers;  // Those of `view` that have not confirmed the base.
+  runtime::ServerSet scorers;          // The servers that the gateways prefer.
+  // Whether every participant must prepare the result, instead of a quorum of each group.
+  bool awaits_every_replica = true;
   std::vector<NodeId> routers;           // At least one, and all in `view`.
   std::vector<double> router_positions;  // See dataflow::RoleAssignment::GetPosition.
   std::string server_weights;            // See dataflow/replica_weights.h.
@@ -25,6 +29,7 @@ struct AttemptPlan {
   TimePoint last_commit_time;
   bool is_replay = false;    // The batches have been committed, so no budget applies to them.
   bool has_backlog = false;  // Only the size limit has kept more batches out of the step.
+  std::vector<Version> held_versions;          // Empty, or see PartialReplay.
   std::optional<wire::AttemptId> rollback_id;  // See wire::Prepare.
   // By server, when a broken link of it last stalled an attempt.
   std::map<NodeId, TimePoint> broken_link_times;

@@ -10,11 +10,12 @@ AttemptDriver::AttemptDriver(dataflow::FailureDetector& environment,
     : environment_(environment),
       plan_(std::move(plan)),
       participants_(plan_.view),
+      watched_servers_(plan_.view),
       start_time_(environment.GetTime()),
       progress_time_(start_time_),
       tracer_(environment, delays, plan_.base.version()),
       passes_(environment, settings, plan_),
-      stall_detector_(environment, plan_, participants_) {
+      stall_detector_(environment, plan_, watched_servers_) {
   passes_.DispatchPasses();
   FinishPhaseIfComplete();
 }
@@ -25,7 +26,7 @@ void AttemptDriver::StartPreparing(const wire::StateId& result_state,
   NEUROCUT_CHECK(result_state.version() > plan_.base.state().version());
   phase_ = Phase::kPreparing;
   progress_time_ = environment_.GetTime();
-  participants_ = next_view;
+  participants_ = watched_servers_ = next_view;
   tracer_.ObservePrepareStart();
   preparation_.emplace(environment_, plan_, result_state, next_view, passes_.backward_counts());
 }
@@ -39,12 +40,15 @@ bool AttemptDriver::IsNeeded(NodeId server) const {
 }
 
 void AttemptDriver::RetainServers(const runtime::ServerSet& next_view) {
-  if (phase_ == Phase::kPrepared || phase_ == Phase::kFailed) return;
+  if (phase_ == Phase::kFailed) return;
+  if (phase_ == Phase::kPrepared && preparation_->IsCompleteWithin(next_view)) return;
   for (const NodeId server : participants_.ListServers()) {
     if (next_view.Contains(server)) continue;
-    if (IsNeeded(server))
+    if (phase_ == Phase::kPrepared || IsNeeded(server)) {
       return Fail({.failed_servers = {server}, .reason = "it has left the view"});
+    }
     participants_.Erase(server);
+    watched_servers_.Erase(server);
     plan_.view.Erase(server);
     if (preparation_ && preparation_->DropFollower(server)) tracer_.ObserveDroppedServer(server);
   }
@@ -52,6 +56,9 @@ void AttemptDriver::RetainServers(const runtime::ServerSet& next_view) {
 }
 
 void AttemptDriver::HandleMessage(NodeId sender, const wire::Envelope& message) {
+  if (phase_ == Phase::kPrepared && message.prepared().attempt() == plan_.id) {
+    return preparation_->HandleReport(message.prepared());
+  }
   if (!IsRunning() || !participants_.Contains(sender)) return;
   if (message.pass_report().attempt() == plan_.id && phase_ == Phase::kRunningPasses) {
     HandlePassReport(sender, message.pass_report());
@@ -117,7 +124,9 @@ void AttemptDriver::HandlePrepared(NodeId sender, const wire::Prepared& report) 
 
 void AttemptDriver::FinishPhaseIfComplete() {
   if (phase_ == Phase::kRunningPasses && passes_.is_complete()) phase_ = Phase::kPassesComplete;
-  if (phase_ != Phase::kPreparing || !preparation_->is_complete()) return;
+  if (phase_ != Phase::kPreparing) return;
+  watched_servers_ = preparation_->awaited_servers();
+  if (!preparation_->is_complete()) return;
   result_ = {passes_.summary()};
   if (const Status status = preparation_->SumDigests(result_); !status.ok()) {
     return environment_.Halt(status);
@@ -128,7 +137,7 @@ void AttemptDriver::FinishPhaseIfComplete() {
 }
 
 void AttemptDriver::Fail(AttemptFailure failure) {
-  NEUROCUT_CHECK(phase_ != Phase::kPrepared && phase_ != Phase::kFailed);
+  NEUROCUT_CHECK(phase_ != Phase::kFailed);
   phase_ = Phase::kFailed;
   failure_ = std::move(failure);
   using enum AttemptFailure::Cause;

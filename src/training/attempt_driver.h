@@ -10,7 +10,7 @@
 
 namespace neurocut::training {
 
-// Drives one attempt, from its first pass until every participant has prepared the step or the
+// Drives one attempt, from its first pass until enough replicas have prepared the step or the
 // attempt has failed. It commits nothing, so the coordinator may discard it at any time.
 class AttemptDriver {
  public:
@@ -43,6 +43,7 @@ class AttemptDriver {
   // `result_state`, after empty steps. `next_view` is what remains of plan().view, and the joiners.
   void StartPreparing(const wire::StateId& result_state, const runtime::ServerSet& next_view);
   // Goes on without the participants that are not in `next_view`, or fails if it needs one of them.
+  // A prepared attempt needs those without which a group has no quorum.
   void RetainServers(const runtime::ServerSet& next_view);
 
   // Takes PassReport, Prepared and StallReport messages, and ignores those of other attempts.
@@ -61,7 +62,8 @@ class AttemptDriver {
 
   runtime::Environment& environment_;
   AttemptPlan plan_;
-  runtime::ServerSet participants_;  // plan_.view, and from StartPreparing on also the joiners.
+  runtime::ServerSet participants_;     // plan_.view, and from StartPreparing on also the joiners.
+  runtime::ServerSet watched_servers_;  // participants_, without the groups that are prepared.
   const TimePoint start_time_;
   TimePoint progress_time_;
   Phase phase_ = Phase::kRunningPasses;

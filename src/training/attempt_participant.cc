@@ -3,12 +3,18 @@
 #include <algorithm>
 
 #include "runtime/training_rates.h"
+#include "training/commit_quorum.h"
 
 namespace neurocut::training {
 namespace {
 
 // A change has an old value, a share of a copied cache line, and a delta record with its copies.
 constexpr uint64_t kPeakBytesPerChange = 32;
+// Members that finish within this time, or this fraction of the preparation, share one report.
+constexpr Duration kMinReportDelay = 2ms;
+constexpr int kReportDelayDivisor = 8;
+// Beyond twice the leader's report delay.
+constexpr Duration kAcknowledgementTimeout = 10ms;
 
 }  // namespace
 
@@ -36,9 +42,9 @@ void AttemptParticipant::Abandon() {
 }
 
 bool AttemptParticipant::AcquireBase(const wire::StateId& base) {
-  replica_.CommitThrough(state::CommittedStateId(base));
+  replica_.StartCommit(state::CommittedStateId(base));
   state::StateHandle state = replica_.FindCommitted(base);
-  if (!state || state != replica_.newest()) return false;
+  if (!state || (state != replica_.newest() && !IsRunningReplayedPasses())) return false;
   if (!attempt_->base) {
     attempt_->base = state;
     attempt_->gradients = std::make_shared<dataflow::AttemptGradients>(
@@ -47,8 +53,14 @@ bool AttemptParticipant::AcquireBase(const wire::StateId& base) {
   return attempt_->base == state;
 }
 
+bool AttemptParticipant::IsRunningReplayedPasses() const {
+  return attempt_->is_replay && attempt_->phase == Phase::kRunningPasses &&
+         attempt_->members.empty();
+}
+
 bool AttemptParticipant::HasPromotedResult() const {
-  return replica_.newest()->id.attempt() == attempt_->prepare.result().attempt();
+  return attempt_->prepare.is_result_held() ||
+         replica_.newest()->id.attempt() == attempt_->prepare.result().attempt();
 }
 
 bool AttemptParticipant::IsMember(std::span<const NodeId> servers) const {
@@ -76,10 +88,9 @@ void AttemptParticipant::RecordMessage(wire::Wait::Kind kind, NodeId sender) {
 std::shared_ptr<dataflow::AttemptGradients> AttemptParticipant::JoinAttempt(
     const wire::StageRequest& request) {
   Attempt* attempt = EnterAttempt(request.attempt());
-  if (attempt == nullptr || attempt->phase != Phase::kRunningPasses ||
-      !AcquireBase(request.state())) {
-    return nullptr;
-  }
+  if (attempt == nullptr || attempt->phase != Phase::kRunningPasses) return nullptr;
+  attempt->is_replay = request.is_replay();
+  if (!AcquireBase(request.state())) return nullptr;
   if (!request.is_replay()) attempt->memory_budget = GetMemoryBudget();
   return attempt->gradients;
 }
@@ -149,7 +160,13 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
   attempt->prepare_time = environment_.GetTime();
   attempt->waits.emplace(environment_.tuning(), attempt->prepare_time);
   if (prepare.has_rollback_id()) return AdoptRollback();
-  if (position >= prepare.backward_counts_size()) return EnterPhase(Phase::kWaitingForBase);
+  if (prepare.is_result_held()) return AdoptHeldResult();
+  if (position >= prepare.backward_counts_size()) {
+    EnterPhase(Phase::kWaitingForBase);
+    return StageDeltasIfReady();
+  }
+  // A leader without passes may not have finished the base.
+  replica_.CommitThrough(state::CommittedStateId(prepare.base()));
   // The count exposes a server that restarted after it had answered a backward request.
   if (!AcquireBase(prepare.base()) ||
       attempt->gradients->backward_count != prepare.backward_counts(position)) {
@@ -173,6 +190,18 @@ void AttemptParticipant::AdoptRollback() {
   EnterPhase(Phase::kPreparingDeltas);
 }
 
+void AttemptParticipant::AdoptHeldResult() {
+  const wire::Prepare& prepare = attempt_->prepare;
+  replica_.CommitThrough(state::CommittedStateId(prepare.result()));
+  const state::StateHandle result = replica_.FindCommitted(prepare.result());
+  attempt_->base = replica_.FindCommitted(prepare.base());
+  if (!result || !attempt_->base) return Decline();
+  past_gradient_count_ = GetGradientCount();
+  attempt_->gradients.reset();
+  attempt_->digest_change = result->digest - attempt_->base->digest;
+  EnterPhase(Phase::kPreparingDeltas);
+}
+
 void AttemptParticipant::HandleGradients(NodeId sender, wire::ShardGradients& gradients) {
   Attempt* attempt = EnterAttempt(gradients.attempt());
   if (attempt == nullptr || attempt->gradient_senders.Contains(sender)) return;
@@ -189,22 +218,48 @@ void AttemptParticipant::HandleDelta(NodeId sender, wire::ShardDelta& delta) {
   attempt->deltas.push_back(std::move(*delta.mutable_changes()));
   attempt->digest_change += delta.digest_change();
   state::AddRangeChanges(delta.range_changes(), attempt->range_changes);
+  // After a stall, the next message may already be of the next attempt.
+  AbandonIfObsolete();
+  if (attempt_) StageDeltasIfReady();
 }
 
 void AttemptParticipant::HandlePrepared(NodeId sender, const wire::Prepared& prepared) {
   Attempt* attempt = EnterAttempt(prepared.attempt());
   if (attempt == nullptr) return;
+  if (!IsLeader()) {
+    attempt->report_deadline = kDistantFuture;  // It is the leader's acknowledgement.
+    return;
+  }
   attempt->reporters.Insert(sender);
   RecordMessage(wire::Wait::PREPARED, sender);
   attempt->report.mutable_prepared()->MergeFrom(prepared);
-  ForwardReports();
+  const TimePoint now = environment_.GetTime();
+  const bool is_complete = std::ranges::all_of(
+      attempt->members, [&](NodeId member) { return attempt->reporters.Contains(member); });
+  attempt->report_deadline =
+      is_complete ? now : std::min(attempt->report_deadline, now + GetReportDelay());
+  SendReportIfDue();
+  if (is_complete && attempt->phase == Phase::kCollectingReports) EnterPhase(Phase::kDone);
 }
 
-void AttemptParticipant::LeaveWaitingPhases() {
+void AttemptParticipant::RepeatReport(const wire::AttemptId& attempt) {
+  if (attempt != newest_id_ || !attempt_ || !attempt_->forwarded_report.has_prepared()) return;
+  *attempt_->forwarded_report.mutable_prepared()->mutable_attempt() = attempt;
+  environment_.Send(NodeId(attempt_->prepare.coordinator()),
+                    std::exchange(attempt_->forwarded_report, {}));
+}
+
+bool AttemptParticipant::IsLeader() const {
+  return !attempt_->members.empty() && attempt_->members.front() == environment_.self();
+}
+
+Duration AttemptParticipant::GetReportDelay() const {
+  return std::max(kMinReportDelay,
+                  (environment_.GetTime() - attempt_->prepare_time) / kReportDelayDivisor);
+}
+
+void AttemptParticipant::StartUpdateIfReady() {
   Attempt& attempt = *attempt_;
-  if (attempt.phase == Phase::kWaitingForBase && AcquireBase(attempt.prepare.base())) {
-    EnterPhase(Phase::kCollectingDeltas);
-  }
   if (attempt.phase == Phase::kCollectingGradients &&
       attempt.incoming_gradients.size() == attempt.contributors().size()) {
     attempt.waits->FinishWait(wire::Wait::GRADIENTS, environment_.GetTime());
@@ -218,7 +273,14 @@ void AttemptParticipant::LeaveWaitingPhases() {
     }
     EnterPhase(Phase::kUpdatingShard);
   }
-  if (attempt.phase == Phase::kCollectingDeltas &&
+}
+
+void AttemptParticipant::StageDeltasIfReady() {
+  Attempt& attempt = *attempt_;
+  if (attempt.phase == Phase::kWaitingForBase && AcquireBase(attempt.prepare.base())) {
+    EnterPhase(Phase::kCollectingDeltas);
+  }
+  if (attempt.phase == Phase::kCollectingDeltas && !replica_.is_catching_up() &&
       attempt.deltas.size() == attempt.owners().size()) {
     NEUROCUT_CHECK(attempt.base == replica_.newest());
     attempt.waits->FinishWait(wire::Wait::DELTA, environment_.GetTime());
@@ -229,19 +291,29 @@ void AttemptParticipant::LeaveWaitingPhases() {
   }
 }
 
+void AttemptParticipant::AbandonIfObsolete() {
+  if (!attempt_ || !attempt_->base || IsRunningReplayedPasses()) return;
+  // A message that names the attempt's own result can promote that before this server has reported.
+  if (attempt_->phase >= Phase::kPreparingDeltas && HasPromotedResult()) return;
+  const bool is_result_replaced =
+      attempt_->phase == Phase::kPreparingDeltas && replica_.prepared() &&
+      replica_.prepared()->id.attempt() != attempt_->prepare.result().attempt();
+  if (attempt_->base != replica_.newest() || is_result_replaced) Abandon();
+}
+
 bool AttemptParticipant::ComputeSlice() {
-  // The replica has moved past the attempt's base. In a replay, a scoring pass that names the
-  // attempt's own result can promote that.
-  if (attempt_ && attempt_->base && attempt_->base != replica_.newest() &&
-      !(attempt_->phase >= Phase::kPreparingDeltas && HasPromotedResult())) {
-    Abandon();
-  }
+  AbandonIfObsolete();
   if (!attempt_) return false;
-  // The handle would keep the old values of the last step for as long as nothing trains.
   if (attempt_->base && attempt_->phase > Phase::kPreparingDeltas && HasPromotedResult()) {
+    // The handle would keep the old values of the last step for as long as nothing trains.
     attempt_->base.reset();
+    // In a replay, the result is committed before the attempt is complete.
+    if (attempt_->phase != Phase::kDone && attempt_->prepare.result().attempt() == newest_id_) {
+      EnterPhase(Phase::kDone);
+    }
   }
-  LeaveWaitingPhases();
+  StartUpdateIfReady();
+  StageDeltasIfReady();
   if (attempt_->phase == Phase::kSendingGradients) {
     SendGradients();
   } else if (attempt_->phase == Phase::kUpdatingShard) {
@@ -310,6 +382,10 @@ void AttemptParticipant::PrepareDeltas() {
   EnterPhase(leader == environment_.self() ? Phase::kCollectingReports : Phase::kDone);
   if (leader == environment_.self()) return HandlePrepared(leader, message.prepared());
   environment_.Send(leader, message);
+  if (attempt_->members.size() <= kCommitQuorumSize) return;
+  attempt_->report = std::move(message);
+  attempt_->report_deadline =
+      environment_.GetTime() + 2 * GetReportDelay() + kAcknowledgementTimeout;
 }
 
 bool AttemptParticipant::CheckSliceResult(const StatusOr<bool>& slice_result) {
@@ -320,33 +396,42 @@ bool AttemptParticipant::CheckSliceResult(const StatusOr<bool>& slice_result) {
   return false;
 }
 
-void AttemptParticipant::ForwardReports() {
+void AttemptParticipant::SendReportIfDue() {
   Attempt& attempt = *attempt_;
-  if (attempt.phase != Phase::kCollectingReports || !attempt.report.has_prepared()) return;
-  const bool is_complete = std::ranges::all_of(
-      attempt.members, [&](NodeId member) { return attempt.reporters.Contains(member); });
-  if (!is_complete && !attempt.reports_early) return;
   const TimePoint now = environment_.GetTime();
-  if (is_complete) attempt.waits->FinishWait(wire::Wait::PREPARED, now);
-  *attempt.report.mutable_prepared()->mutable_leader_trace() = attempt.waits->MakeTrace(now);
-  environment_.Send(NodeId(attempt.prepare.coordinator()), std::exchange(attempt.report, {}));
-  if (is_complete) EnterPhase(Phase::kDone);
+  if (now < attempt.report_deadline) return;
+  attempt.report_deadline = kDistantFuture;
+  wire::Envelope message = std::exchange(attempt.report, {});
+  dataflow::WaitRecorder waits = *attempt.waits;  // A later batch continues the wait.
+  waits.FinishWait(wire::Wait::PREPARED, now);
+  *message.mutable_prepared()->mutable_leader_trace() = waits.MakeTrace(now);
+  environment_.Send(NodeId(attempt.prepare.coordinator()), message);
+  std::vector<NodeId> reporters;
+  for (wire::Prepared::Entry& entry : *message.mutable_prepared()->mutable_entries()) {
+    if (NodeId(entry.server()) != environment_.self()) reporters.emplace_back(entry.server());
+    entry.clear_trace();
+    *attempt.forwarded_report.mutable_prepared()->add_entries() = std::move(entry);
+  }
+  if (reporters.empty() || attempt.members.size() <= kCommitQuorumSize) return;
+  wire::Envelope acknowledgement;
+  *acknowledgement.mutable_prepared()->mutable_attempt() = newest_id_;
+  environment_.Multicast(reporters, acknowledgement);
 }
 
 TimePoint AttemptParticipant::AwaitMembers() {
   if (!attempt_ || !stalls_.IsCurrentAttempt(newest_id_)) return kDistantFuture;
   Attempt& attempt = *attempt_;
+  SendReportIfDue();
   if (attempt.waits) attempt.waits->ObserveTime(environment_.GetTime());
   // The others may take twice as long as this server has for the same work.
   const TimePoint due_time =
       attempt.phase_start_time + (attempt.phase_start_time - attempt.prepare_time);
-  TimePoint next_time = kDistantFuture;
+  TimePoint next_time = attempt.report_deadline;
   const auto await_members = [&](std::span<const NodeId> members, const runtime::ServerSet& senders,
                                  TimePoint time, Duration timeout) {
     for (const NodeId member : members) {
       if (senders.Contains(member)) continue;
       next_time = std::min(next_time, stalls_.AwaitPeer(member, time, timeout));
-      attempt.reports_early |= stalls_.IsReported(member);
     }
   };
   const runtime::Tuning& tuning = environment_.tuning();
@@ -362,7 +447,6 @@ TimePoint AttemptParticipant::AwaitMembers() {
     await_members(std::span(attempt.members).last(joiner_count), attempt.reporters, due_time,
                   tuning.pause_timeout);
     await_members(attempt.members, attempt.reporters, due_time, tuning.link_timeout);
-    ForwardReports();
   }
   return next_time;
 }

@@ -10,6 +10,7 @@
 #include "dataflow/stage_runner.h"
 #include "dataflow/wait_recorder.h"
 #include "engine/shard_updater.h"
+#include "runtime/server_set.h"
 #include "state/replica.h"
 #include "training/stall_reporter.h"
 
@@ -20,7 +21,8 @@ namespace neurocut::training {
 //
 // After Prepare, each contributor sends its gradients to the owners in its group. Each owner
 // computes its shard's delta and sends that to the whole group. A server that has every delta
-// prepares them and reports to the leader, which reports to the coordinator.
+// prepares them and reports to the leader, which forwards the reports in batches and acknowledges
+// them. A member without an acknowledgement reports to the coordinator itself.
 class AttemptParticipant {
  public:
   // The arguments must outlive this object.
@@ -28,11 +30,12 @@ class AttemptParticipant {
                      ThreadPool& threads, StallReporter& stalls)
       : environment_(environment), replica_(replica), threads_(threads), stalls_(stalls) {}
 
+  const wire::AttemptId& newest_id() const { return newest_id_; }
   // The sum of GradientAccumulator::GetTableSize over all attempts, the present one included.
   uint64_t GetGradientCount() const;
   // Whether this server has received Prepare, and has not finished its part.
   bool IsPreparing() const;
-  // Whether this server leads its group in `attempt`, and has not sent every member's report.
+  // Whether this server has not finished its part in `attempt`, or has reports to forward.
   bool OwesReport(const wire::AttemptId& attempt) const;
   // Whether this server has dropped `attempt` for its memory. The coordinator then ends it.
   bool IsOverMemoryBudget(const wire::AttemptId& attempt) const {
@@ -47,6 +50,8 @@ class AttemptParticipant {
   void HandleGradients(NodeId sender, wire::ShardGradients& gradients);
   void HandleDelta(NodeId sender, wire::ShardDelta& delta);
   void HandlePrepared(NodeId sender, const wire::Prepared& prepared);
+  // Sends the entries that this leader has forwarded once more, since its members will not.
+  void RepeatReport(const wire::AttemptId& attempt);
 
   // The attempt shares its memory budget with the old values of recent steps, and of those after
   // `checkpoint_version`, which is being written. Drops an attempt that exceeds the budget, and
@@ -61,7 +66,7 @@ class AttemptParticipant {
  private:
   enum class Phase {
     kRunningPasses,
-    kWaitingForBase,  // A joiner may still be copying the last delta.
+    kWaitingForBase,  // A lagging member may still be catching up.
     kSendingGradients,
     kCollectingGradients,
     kUpdatingShard,
@@ -79,6 +84,7 @@ class AttemptParticipant {
     std::span<const NodeId> owners() const { return contributors().first(prepare.owner_count()); }
 
     Phase phase = Phase::kRunningPasses;
+    bool is_replay = false;
     uint64_t memory_budget = UINT64_MAX;  // In bytes.
     uint64_t history_bytes = 0;           // Constant once delta_peak_bytes is set.
     uint64_t delta_peak_bytes = 0;        // An owner's estimate for the deltas of all shards.
@@ -101,9 +107,11 @@ class AttemptParticipant {
     model::Digest digest_change = 0;
     wire::RangeChanges range_changes;
 
-    wire::Envelope report;  // The entries that the leader has not passed on.
+    // The leader's entries that it has not forwarded, or a member's unacknowledged entry.
+    wire::Envelope report;
+    TimePoint report_deadline = kDistantFuture;  // When `report` goes to the coordinator.
     runtime::ServerSet reporters;
-    bool reports_early = false;  // A member is late, so the coordinator may go on without it.
+    wire::Envelope forwarded_report;  // The entries for RepeatReport, without their traces.
   };
 
   // Returns nullptr for an attempt that is obsolete or was abandoned.
@@ -111,18 +119,26 @@ class AttemptParticipant {
   uint64_t GetMemoryBudget() const;
   bool DropAttemptOverBudget(uint64_t history_bytes);
   bool AcquireBase(const wire::StateId& base);
+  // Those of a partial replay may read an older state than the newest.
+  bool IsRunningReplayedPasses() const;
   bool HasPromotedResult() const;
   bool IsMember(std::span<const NodeId> servers) const;
   void EnterPhase(Phase phase);
   void RecordMessage(wire::Wait::Kind kind, NodeId sender);
   void AdoptRollback();
-  void LeaveWaitingPhases();
+  void AdoptHeldResult();
+  void AbandonIfObsolete();
+  void StartUpdateIfReady();
+  void StageDeltasIfReady();
   void SendGradients();
   void UpdateShard();
   void PrepareDeltas();
   // Returns whether the sliced work is complete. Declines the attempt on an error.
   bool CheckSliceResult(const StatusOr<bool>& slice_result);
-  void ForwardReports();
+  bool IsLeader() const;
+  // How long the leader holds a report for those of the other members.
+  Duration GetReportDelay() const;
+  void SendReportIfDue();
   void Decline(const Status& error = OkStatus());
 
   dataflow::FailureDetector& environment_;

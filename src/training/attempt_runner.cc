@@ -8,6 +8,18 @@ namespace {
 
 constexpr uint32_t kMaxTimeoutScale = 16;
 
+runtime::ServerSet ListScorers(const runtime::Topology& topology,
+                               const dataflow::RoleAssignment& roles) {
+  runtime::ServerSet scorers;
+  for (uint32_t index = 0; index < topology.partition_count; ++index) {
+    const dataflow::Route route = roles.GetRoute(topology.GetGateway(0), PartitionId(index));
+    for (const NodeId server : std::span(route.nodes).first(route.preferred_count)) {
+      scorers.Insert(server);
+    }
+  }
+  return scorers;
+}
+
 }  // namespace
 
 bool AttemptRunner::IsHistoryFull() const {
@@ -22,7 +34,19 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
   parts_.replicas.AdmitServers();
   plan.id = parts_.committer.AllocateAttemptId();
   plan.view = parts_.replicas.view();
-  const runtime::ServerSet trainers = trainer_selector_.SelectTrainers(plan.view);
+  plan.scorers = ListScorers(parts_.environment.topology(), parts_.roles);
+  // A large batch needs the memory of every replica, and takes too long to catch up with.
+  const bool is_large_batch =
+      plan.batches.size() == 1 &&
+      SumSizes(plan.batches) > parts_.environment.tuning().steps.max_training_pass_size;
+  plan.awaits_every_replica = plan.is_replay || plan.batches.empty() || is_large_batch;
+  runtime::ServerSet candidates = plan.view;
+  for (const NodeId server : plan.view.ListServers()) {
+    if (!parts_.replicas.IsLagging(server)) continue;
+    plan.lagging_servers.Insert(server);
+    if (!is_large_batch) candidates.Erase(server);
+  }
+  const runtime::ServerSet trainers = trainer_selector_.SelectTrainers(candidates);
   plan.server_weights = weights_.EncodeWeights(trainers);
   plan.timeout_scale = timeout_scale_;
   plan.last_commit_time = parts_.committer.last_commit_time();
@@ -46,11 +70,13 @@ void AttemptRunner::StartPreparing(const wire::StateId* replayed_state) {
   next_state.set_version(parts_.committer.head().version() + 1);
   *next_state.mutable_attempt() = attempt().plan().id;
   if (!attempt().plan().rollback_id) parts_.replicas.ChooseJoiners();
+  parts_.replicas.set_preparing_attempt(attempt().plan().id);
   attempt_->StartPreparing(replayed_state != nullptr ? *replayed_state : next_state,
                            parts_.replicas.GetNextView());
 }
 
 void AttemptRunner::HandleMessage(NodeId sender, const wire::Envelope& message) {
+  if (message.has_prepared()) parts_.replicas.HandlePrepared(message.prepared());
   if (attempt_) attempt_->HandleMessage(sender, message);
 }
 
@@ -69,6 +95,9 @@ void AttemptRunner::ObserveCommitEnd() {
 }
 
 TimePoint AttemptRunner::Advance() {
+  for (const auto& [server, lag] : parts_.replicas.TakeLagSamples()) {
+    delays_.AddSample(server, {lag, wire::Wait::PREPARED}, parts_.environment.GetTime());
+  }
   const TimePoint deadline = attempt_.value().Advance();
   if (const auto failure = attempt_->TakeFollowerFailure()) ExcludeFailedServers(*failure);
   if (const uint64_t count = parts_.replicas.view_change_count();

@@ -1,13 +1,19 @@
 #include "training/prepare_phase.h"
 
 #include <algorithm>
+#include <tuple>
+
+#include "training/commit_quorum.h"
 
 namespace neurocut::training {
 
 PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan& plan,
                            const wire::StateId& result, const runtime::ServerSet& next_view,
                            std::span<const uint32_t> backward_counts)
-    : topology_(environment.topology()), base_version_(plan.base.version()) {
+    : topology_(environment.topology()),
+      plan_(plan),
+      awaited_servers_(next_view),
+      incomplete_group_count_(topology_.partition_count) {
   wire::Envelope message;
   wire::Prepare& prepare = *message.mutable_prepare();
   *prepare.mutable_attempt() = plan.id;
@@ -23,7 +29,8 @@ PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan&
     std::vector<NodeId> members = next_view.ListGroupMembers(topology_, PartitionId(partition));
     // The routers gave the most requests to the fastest servers, which makes those the owners.
     std::ranges::stable_sort(members, {}, [&](NodeId server) {
-      return std::pair(is_joiner(server), -int64_t{backward_counts[server.value()]});
+      return std::tuple(is_joiner(server), -int64_t{backward_counts[server.value()]},
+                        plan.lagging_servers.Contains(server));
     });
     NEUROCUT_CHECK(!members.empty() && !is_joiner(members.front()));
     prepare.clear_members();
@@ -37,8 +44,9 @@ PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan&
     prepare.set_owner_count(std::min<uint32_t>(prepare.backward_counts_size(),
                                                environment.tuning().steps.max_owner_count));
     prepare.set_joiner_count(std::ranges::count_if(members, is_joiner));
+    prepare.set_is_result_held(!plan.held_versions.empty() &&
+                               plan.held_versions[partition] >= Version(result.version()));
     environment.Send(members.front(), message);
-    unprepared_count_ += members.size();
     groups_.push_back({members.front(), std::move(members)});
   }
   for (uint32_t server = 0; server < backward_counts.size(); ++server) {
@@ -49,9 +57,36 @@ PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan&
 std::vector<NodeId> PreparePhase::ListBusyLeaders() const {
   std::vector<NodeId> leaders;
   for (const Group& group : groups_) {
-    if (!group.unprepared_members.empty()) leaders.push_back(group.leader);
+    if (!group.is_complete) leaders.push_back(group.leader);
   }
   return leaders;
+}
+
+bool PreparePhase::AreSufficientlyPrepared(std::span<const NodeId> members) const {
+  // A contributor's preparation compares the cells that its passes have read with the owners'.
+  const auto is_missing = [this](NodeId member) {
+    return !prepared_servers_.Contains(member) &&
+           (plan_.awaits_every_replica || IsContributor(member));
+  };
+  return std::ranges::none_of(members, is_missing) &&
+         HasCommitQuorum(topology_, members, prepared_servers_, plan_.scorers);
+}
+
+bool PreparePhase::IsCompleteWithin(const runtime::ServerSet& view) const {
+  return std::ranges::all_of(groups_, [&](const Group& group) {
+    std::vector<NodeId> members = group.members;
+    std::erase_if(members, [&](NodeId member) { return !view.Contains(member); });
+    return AreSufficientlyPrepared(members);
+  });
+}
+
+void PreparePhase::UpdateCompletion(Group& group) {
+  const bool is_complete = AreSufficientlyPrepared(group.members);
+  if (std::exchange(group.is_complete, is_complete) == is_complete) return;
+  incomplete_group_count_ = is_complete ? incomplete_group_count_ - 1 : incomplete_group_count_ + 1;
+  for (const NodeId member : group.members) {
+    is_complete ? awaited_servers_.Erase(member) : awaited_servers_.Insert(member);
+  }
 }
 
 void PreparePhase::HandleReport(const wire::Prepared& report) {
@@ -59,19 +94,22 @@ void PreparePhase::HandleReport(const wire::Prepared& report) {
     const NodeId server(entry.server());
     if (server.value() >= topology_.server_count()) continue;
     Group& group = groups_[topology_.GetPartition(server).value()];
-    if (std::erase(group.unprepared_members, server) == 0) continue;
-    --unprepared_count_;
-    group.entries[server] = entry;
+    if (std::ranges::count(group.members, server) == 0) continue;
+    prepared_servers_.Insert(server);
+    group.entries.try_emplace(server, entry);
+    UpdateCompletion(group);
   }
 }
 
 bool PreparePhase::DropFollower(NodeId server) {
   NEUROCUT_CHECK(!IsContributor(server));
   Group& group = groups_[topology_.GetPartition(server).value()];
-  const size_t erased_count = std::erase(group.unprepared_members, server);
-  unprepared_count_ -= erased_count;
+  const bool was_awaited = awaited_servers_.Contains(server) && !prepared_servers_.Contains(server);
+  std::erase(group.members, server);
   group.entries.erase(server);
-  return erased_count != 0;
+  awaited_servers_.Erase(server);
+  UpdateCompletion(group);
+  return was_awaited;
 }
 
 std::map<NodeId, Duration> PreparePhase::CollectPassDurations() const {
@@ -87,14 +125,16 @@ std::map<NodeId, Duration> PreparePhase::CollectPassDurations() const {
 Status PreparePhase::SumDigests(AttemptResult& result) const {
   NEUROCUT_CHECK(is_complete());
   for (const Group& group : groups_) {
-    const wire::Prepared::Entry& first = group.entries.at(group.leader);
+    NEUROCUT_CHECK(!group.entries.empty());
+    const auto& [first_server, first] = *group.entries.begin();
     result.base_digest += first.base_digest();
     result.digest += first.digest();
     for (const auto& [server, entry] : group.entries) {
       if (entry.base_digest() == first.base_digest() && entry.digest() == first.digest()) continue;
       return MakeError(StatusCode::kDataLoss,
                        "{} and {} disagree on the digest of their partition at version {}",
-                       topology_.GetName(server), topology_.GetName(group.leader), base_version_);
+                       topology_.GetName(server), topology_.GetName(first_server),
+                       plan_.base.version());
     }
   }
   return OkStatus();

@@ -10,9 +10,13 @@
 
 #include "runtime/record_parameters.h"
 #include "training/admin_state.h"
+#include "training/partial_replay.h"
 
 namespace neurocut::training {
 namespace {
+
+// For one state. A partial replay fails if another server does, or a survivor's report was stale.
+constexpr int kMaxPartialReplayCount = 3;
 
 std::string DescribeBatch(const wire::Batch& batch) {
   return fmt::format("{} of producer \"{}\"",
@@ -45,6 +49,7 @@ void Recovery::UpdateUnverifiedSteps() {
 
 bool Recovery::Supervise(const wire::Record& head) {
   UpdateUnverifiedSteps();
+  if (has_partial_replay_diverged_) return StartRestore(head);
   const std::vector<PartitionId> uncovered = replicas_.ListUncoveredPartitions();
   if (uncovered.empty()) {
     detail_.clear();
@@ -57,6 +62,11 @@ bool Recovery::Supervise(const wire::Record& head) {
     return false;
   }
   covered_time_.reset();
+  if (!held_versions_.empty()) {
+    ReturnToHead(head);
+    return true;
+  }
+  if (StartPartialReplay(head)) return true;
   if (is_restoring_) {
     wire::Checkpoint checkpoint;
     checkpoint.set_version(position_->version());
@@ -67,6 +77,28 @@ bool Recovery::Supervise(const wire::Record& head) {
   }
   if (!is_rolling_back_) return StartRestore(head);
   CancelRollback(head);
+  return true;
+}
+
+// A silent server may still hold the state, but waiting for it costs more than this replay.
+bool Recovery::StartPartialReplay(const wire::Record& head) {
+  if (std::exchange(partial_replay_state_, head.state()) != head.state()) partial_replay_count_ = 0;
+  if (is_active() || !unverified_steps_ids_.empty() ||
+      partial_replay_count_ == kMaxPartialReplayCount) {
+    return false;
+  }
+  std::optional<PartialReplay> replay =
+      PlanPartialReplay(environment_.topology(), log_, replicas_, head);
+  if (!replay) return false;
+  ++partial_replay_count_;
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("recovering version {} from version {} in the servers' memory",
+                               head.version(), replay->position.version()));
+  diverged_version_.reset();
+  ResetPosition(std::move(replay->position), replay->view);
+  held_versions_ = std::move(replay->held_versions);
+  // A server that holds position() may be behind the rest of its group.
+  replicas_.set_admits_servers(false);
   return true;
 }
 
@@ -172,6 +204,8 @@ bool Recovery::StartRestore(const wire::Record& head) {
 
 void Recovery::ResetPosition(wire::Record position, const runtime::ServerSet& view) {
   position_ = std::move(position);
+  held_versions_.clear();
+  has_partial_replay_diverged_ = false;
   next_step_.reset();
   replayed_digests_.clear();
   rejected_batches_.clear();
@@ -189,8 +223,12 @@ void Recovery::StartRollback(const wire::Record& snapshot, const runtime::Server
 }
 
 void Recovery::CancelRollback(const wire::Record& head) {
-  if (!std::exchange(is_rolling_back_, false)) return;
+  if (std::exchange(is_rolling_back_, false)) ReturnToHead(head);
+}
+
+void Recovery::ReturnToHead(const wire::Record& head) {
   position_.reset();
+  held_versions_.clear();
   is_restoring_ = false;
   covered_time_.reset();
   replicas_.Reset(head.state(), {});
@@ -256,7 +294,7 @@ std::optional<Recovery::ReplayStep> Recovery::FindStepAfter(Version version) con
 }
 
 Recovery::ReplayStep* Recovery::GetNextStep() {
-  if (is_blocked()) return nullptr;
+  if (is_blocked() || has_partial_replay_diverged_) return nullptr;
   if (!next_step_) next_step_ = FindStepAfter(Version(position_->version()));
   if (!next_step_) {
     detail_ = "the log is incomplete after version " + std::to_string(position_->version());
@@ -284,6 +322,8 @@ StatusOr<bool> Recovery::AcceptStep(const model::ModelSettings& settings,
     runtime::SetGlobalParameters(record, runtime::GetGlobalParameters(replayed));
   }
   if (replayed.digest() == record.digest()) return true;
+  has_partial_replay_diverged_ = !held_versions_.empty();
+  if (has_partial_replay_diverged_) return false;
   environment_.Log(
       runtime::Severity::kWarning,
       fmt::format("replaying version {} gave digest {:016x}, but {:016x} was committed; "
@@ -378,6 +418,8 @@ void Recovery::FinishStep(const wire::Record& head) {
   next_step_.reset();
   if (position_->state() != head.state()) return;
   position_.reset();
+  held_versions_.clear();
+  replicas_.set_admits_servers(true);
   environment_.Log(runtime::Severity::kInfo, fmt::format("recovered version {}", head.version()));
 }
 

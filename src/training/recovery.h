@@ -15,7 +15,8 @@ namespace neurocut::training {
 
 // Rebuilds the committed state when some partition has lost it from the memory of every connected
 // server: all servers return to a checkpoint, and the coordinator replays the log on them. Steps
-// are deterministic, so this is always safe; it only costs time.
+// are deterministic, so this is always safe; it only costs time. If the partition has a lagging
+// survivor, a PartialReplay comes first, which needs no checkpoint.
 //
 // It also replays from the fallback when a server has trained with memory that proved corrupt.
 // A step that was committed with corrupt memory replays to another digest. The replay has then
@@ -68,6 +69,8 @@ class Recovery {
   ReplayStep* GetNextStep();
   // The record of the state that the servers hold. Requires is_active().
   const wire::Record& position() const { return *position_; }
+  // Empty unless the replay is partial.
+  const std::vector<Version>& held_versions() const { return held_versions_; }
   // `result` is that of replaying GetNextStep(). Returns false if the replay diverges here, and the
   // step must be repeated under its new id. Fails if the servers did not hold position().
   StatusOr<bool> AcceptStep(const model::ModelSettings& settings, const AttemptResult& result);
@@ -83,6 +86,9 @@ class Recovery {
 
  private:
   void ResetPosition(wire::Record position, const runtime::ServerSet& view);
+  // Gives up position_, and admits the servers that hold the state of `head`.
+  void ReturnToHead(const wire::Record& head);
+  bool StartPartialReplay(const wire::Record& head);
   void UpdateUnverifiedSteps();
   bool IsStateLost(const std::vector<PartitionId>& partitions);
   // Whether waiting may bring `server` into the view, or make it a source of the state.
@@ -110,7 +116,12 @@ class Recovery {
   const dataflow::WorkEstimator& estimator_;
   const Version accepted_omission_version_;
   std::optional<wire::Record> position_;
-  wire::Checkpoint checkpoint_;  // Where position_ started.
+  wire::Checkpoint checkpoint_;  // Where position_ started, unless the replay is partial.
+  std::vector<Version> held_versions_;
+  bool has_partial_replay_diverged_ = false;  // Only a restore finds the first wrong step.
+  // The state that the last partial replays were to reach, and their number.
+  wire::StateId partial_replay_state_;
+  int partial_replay_count_ = 0;
   // The first version that replays from checkpoint_ to another digest than was committed.
   std::optional<uint64_t> diverged_version_;
   std::map<uint64_t, model::Digest> replayed_digests_;  // By the version of the step.

@@ -8,8 +8,10 @@ TimePoint ReplayMode::Advance() {
   if (step == nullptr) return kDistantFuture;
   if (!attempts.has_attempt()) {
     if (attempts.IsHistoryFull()) return kDistantFuture;
-    attempts.StartAttempt(
-        {.base = parts_.recovery.position(), .batches = step->batches, .is_replay = true});
+    attempts.StartAttempt({.base = parts_.recovery.position(),
+                           .batches = step->batches,
+                           .is_replay = true,
+                           .held_versions = parts_.recovery.held_versions()});
     return parts_.environment.GetTime();
   }
   if (attempts.attempt().phase() == AttemptDriver::Phase::kPassesComplete) {

@@ -16,7 +16,7 @@ bool ReplicaTracker::HasFaultyMemory(const wire::ServerStatus& status) {
   return status.report().corruption_count() > 1;
 }
 
-ReplicaTracker::ReplicaTracker(runtime::Environment& environment,
+ReplicaTracker::ReplicaTracker(dataflow::FailureDetector& environment,
                                const replication::ConnectivityMonitor& connectivity)
     : environment_(environment),
       connectivity_(connectivity),
@@ -66,7 +66,8 @@ std::vector<NodeId> ReplicaTracker::ListSources(NodeId server) const {
       other_members.push_back(member);
     }
   }
-  return view_members.empty() ? other_members : view_members;
+  const bool needs_other_members = !other_members.empty() && !HasCurrentPeer(server);
+  return view_members.empty() || needs_other_members ? other_members : view_members;
 }
 
 void ReplicaTracker::HandleStatus(NodeId server, wire::ServerStatus status) {
@@ -78,12 +79,46 @@ void ReplicaTracker::HandleStatus(NodeId server, wire::ServerStatus status) {
   }
   entry.status = std::move(status);
   entry.status_time = environment_.GetTime();
+  if (entry.status.has_state()) ConfirmVersion(server, Version(entry.status.state().version()));
   // A report of an older missing state may have been sent before the server joined.
   if (view_.Contains(server) && entry.status.sync().has_missing_state() &&
       Version(entry.status.sync().missing_state().version()) >= entry.join_version &&
       entry.status.sync().missing_state().version() <= state_.version()) {
+    if (entry.status.sync().is_following() && HasCurrentPeer(server)) return StartLag(server);
     Exclude({server}, "it does not hold the committed state");
   }
+}
+
+void ReplicaTracker::HandlePrepared(const wire::Prepared& report) {
+  if (report.attempt() != preparing_attempt_ && report.attempt() != finished_attempt_) return;
+  for (const wire::Prepared::Entry& entry : report.entries()) {
+    if (entry.server() >= servers_.size()) continue;
+    wire::AttemptId& prepared_attempt = servers_[entry.server()].prepared_attempt;
+    if (report.attempt() > prepared_attempt) prepared_attempt = report.attempt();
+    ConfirmVersion(NodeId(entry.server()), Version(state_.version()));
+  }
+}
+
+void ReplicaTracker::StartLag(NodeId server) {
+  std::optional<Lag>& lag = servers_[server.value()].lag;
+  if (!lag) lag = {Version(state_.version()), environment_.GetTime()};
+}
+
+void ReplicaTracker::ConfirmVersion(NodeId server, Version version) {
+  std::optional<Lag>& lag = servers_[server.value()].lag;
+  if (!lag || version < lag->version) return;
+  if (lag_samples_.size() < servers_.size()) {
+    lag_samples_.emplace_back(server, environment_.GetTime() - lag->start_time);
+  }
+  lag.reset();
+  if (version < Version(state_.version())) StartLag(server);
+}
+
+bool ReplicaTracker::HasCurrentPeer(NodeId server) const {
+  const runtime::Topology& topology = environment_.topology();
+  return std::ranges::any_of(
+      topology.ListGroupMembers(topology.GetPartition(server)),
+      [&](NodeId peer) { return peer != server && view_.Contains(peer) && !IsLagging(peer); });
 }
 
 bool ReplicaTracker::HasFault(NodeId server) const {
@@ -120,13 +155,18 @@ bool ReplicaTracker::HoldsState(NodeId server) const {
 
 void ReplicaTracker::Reset(const wire::StateId& state, const runtime::ServerSet& view) {
   state_ = state;
+  admits_servers_ = true;
   view_ = {};
   joiners_ = {};
   returned_servers_ = {};
   std::ranges::fill(member_counts_, 0);
   uncovered_partition_count_ = member_counts_.size();
   StartAdmissionDelays();
-  for (Server& server : servers_) server.exclusion_time = kDistantPast;
+  preparing_attempt_ = finished_attempt_ = {};
+  for (Server& server : servers_) {
+    server.exclusion_time = kDistantPast;
+    server.lag.reset();
+  }
   for (const NodeId server : view.ListServers()) {
     if (server.value() < servers_.size()) Insert(server);
   }
@@ -161,6 +201,7 @@ void ReplicaTracker::Exclude(const std::vector<NodeId>& servers, std::string_vie
                     : environment_.tuning().GetMinReadmissionDelay();
     entry.exclusion_time = now;
     entry.is_excluded_since_commit = true;
+    entry.lag.reset();
     // Only a later report can show that it is back.
     entry.status.mutable_sync()->set_is_following(false);
     if (entry.status.state() == state_) entry.status.clear_state();
@@ -190,6 +231,14 @@ void ReplicaTracker::ExcludeUnreachableServers() {
     return connectivity_.reports().IsReporting(server) || IsPauseAwaited(server);
   });
   Exclude(servers, "it has stopped reporting");
+  servers = view_.ListServers();
+  const TimePoint min_lag_start_time =
+      environment_.GetTime() - environment_.tuning().GetStatusTimeout(environment_.topology());
+  std::erase_if(servers, [&](NodeId server) {
+    const std::optional<Lag>& lag = servers_[server.value()].lag;
+    return !lag || lag->start_time > min_lag_start_time;
+  });
+  Exclude(servers, "it has stopped catching up");
   servers = connectivity_.disconnected_servers().ListServers();
   std::erase_if(servers, [this](NodeId server) { return IsPauseAwaited(server); });
   Exclude(servers, "it has a broken link to the coordinator or to another server");
@@ -201,7 +250,8 @@ void ReplicaTracker::ExcludeFaultyServers() {
   const runtime::Topology& topology = environment_.topology();
   // A lossy server's reports of stalls may have removed the rest of its group.
   const auto is_replacement = [this](NodeId peer) {
-    return !IsFaulty(peer) && (IsInSync(peer) || (IsConnected(peer) && HoldsState(peer)));
+    return !IsFaulty(peer) && !IsLagging(peer) &&
+           (IsInSync(peer) || (IsConnected(peer) && HoldsState(peer)));
   };
   for (const NodeId server : view_.ListServers()) {
     if (IsFaulty(server) &&
@@ -214,7 +264,7 @@ void ReplicaTracker::ExcludeFaultyServers() {
 }
 
 bool ReplicaTracker::IsAdmissible(NodeId server) const {
-  if (view_.Contains(server) || !IsConnected(server)) return false;
+  if (!admits_servers_ || view_.Contains(server) || !IsResponsive(server)) return false;
   const Server& entry = servers_[server.value()];
   return (!entry.is_excluded_since_commit && IsDueToReturn(server)) ||
          returned_servers_.Contains(server) ||
@@ -282,8 +332,12 @@ void ReplicaTracker::FinishAttempt(const wire::StateId& result) {
   state_ = result;
   returned_servers_ = {};
   const std::vector<NodeId> joiners = std::exchange(joiners_, {}).ListServers();
-  if (joiners.empty()) return;
   for (const NodeId server : joiners) Insert(server);
+  finished_attempt_ = preparing_attempt_;
+  for (const NodeId server : view_.ListServers()) {
+    if (servers_[server.value()].prepared_attempt != finished_attempt_) StartLag(server);
+  }
+  if (joiners.empty()) return;
   ++view_change_count_;
   environment_.Log(runtime::Severity::kInfo,
                    fmt::format("added {} to the view",
@@ -298,6 +352,9 @@ void ReplicaTracker::CheckInvariants() const {
     NEUROCUT_CHECK(!joiners_.Contains(server) && !returned_servers_.Contains(server));
     NEUROCUT_CHECK(servers_[server.value()].join_version <= Version(state_.version()));
     ++member_counts[topology.GetPartition(server).value()];
+  }
+  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    NEUROCUT_CHECK(!IsLagging(server) || view_.Contains(server));
   }
   NEUROCUT_CHECK(member_counts == member_counts_);
   NEUROCUT_CHECK(std::ranges::count(member_counts, 0U) == uncovered_partition_count_);

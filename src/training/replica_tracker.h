@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "dataflow/failure_detector.h"
 #include "replication/connectivity_monitor.h"
-#include "runtime/environment.h"
 #include "runtime/identifiers.h"
 #include "runtime/server_set.h"
 
@@ -14,7 +16,8 @@ namespace neurocut::training {
 // The coordinator's knowledge of the servers: their last reports, and the view.
 //
 // The view only steers work. Safety never depends on it, because a server declines whatever names a
-// state that it does not hold.
+// state that it does not hold. A member that a step has committed without is lagging: it stays in
+// the view for as long as it keeps catching up.
 class ReplicaTracker {
  public:
   // Each corruption may cost a recovery, so after the second one a process is in the view only
@@ -22,10 +25,10 @@ class ReplicaTracker {
   static bool HasFaultyMemory(const wire::ServerStatus& status);
 
   // The arguments must outlive this object.
-  ReplicaTracker(runtime::Environment& environment,
+  ReplicaTracker(dataflow::FailureDetector& environment,
                  const replication::ConnectivityMonitor& connectivity);
 
-  // The state that the servers in the view hold or have prepared.
+  // The state that the servers in the view hold, have prepared or are catching up to.
   const wire::StateId& state() const { return state_; }
   const runtime::ServerSet& view() const { return view_; }
   const replication::LinkGraph& links() const { return connectivity_.reports().links(); }
@@ -48,19 +51,33 @@ class ReplicaTracker {
   // Whether the server reports, and the view policy has chosen it. All such servers reach each
   // other.
   bool IsConnected(NodeId server) const;
+  // Whether it is connected, and has left no ping unanswered since its last report.
+  bool IsResponsive(NodeId server) const {
+    return IsConnected(server) && !environment_.IsUnresponsive(server);
+  }
   // Whether the server is in the view, and its present process has reported a state of the view.
   // The view itself learns of a restart only from the new process's later reports.
   bool IsInSync(NodeId server) const;
+  // Whether the server is in the view, and has not confirmed state().
+  bool IsLagging(NodeId server) const { return servers_[server.value()].lag.has_value(); }
+  // The lags that have ended since the last call: how long after a commit a server confirmed it.
+  std::vector<std::pair<NodeId, Duration>> TakeLagSamples() {
+    return std::exchange(lag_samples_, {});
+  }
   // The members of its group that `server` is connected to and can copy the state from: those in
   // the view, or else those outside it.
   std::vector<NodeId> ListSources(NodeId server) const;
 
   void HandleStatus(NodeId server, wire::ServerStatus status);
+  void HandlePrepared(const wire::Prepared& report);
   // Replaces the state, and the view with `view`.
   void Reset(const wire::StateId& state, const runtime::ServerSet& view);
+  // While this is false, the view only shrinks. Reset sets it.
+  void set_admits_servers(bool admits_servers) { admits_servers_ = admits_servers; }
   // Removes `servers` from the view and from the present attempt, and delays their return.
   void Exclude(const std::vector<NodeId>& servers, std::string_view reason);
-  // Excludes the servers that have stopped reporting, and those that the view policy omits.
+  // Excludes the servers that have stopped reporting or catching up, and those that the view policy
+  // omits.
   void ExcludeUnreachableServers();
   // Adds the servers that hold the state to the view. No attempt may be in progress.
   void AdmitServers();
@@ -76,8 +93,10 @@ class ReplicaTracker {
   runtime::ServerSet GetScoringView() const;
 
   // Chooses the joiners of the present attempt: servers that are about to hold its base state, and
-  // enter the view if they prepare its result.
+  // enter the view with its result.
   void ChooseJoiners();
+  // The attempt whose result the next FinishAttempt gets.
+  void set_preparing_attempt(const wire::AttemptId& attempt) { preparing_attempt_ = attempt; }
   // The view after the present attempt has committed.
   runtime::ServerSet GetNextView() const;
   void FinishAttempt(const wire::StateId& result);
@@ -85,7 +104,13 @@ class ReplicaTracker {
   void CheckInvariants() const;
 
  private:
+  struct Lag {
+    Version version;  // The server has not confirmed this one.
+    TimePoint start_time;
+  };
   struct Server {
+    wire::AttemptId prepared_attempt;  // The newest that it has reported.
+    std::optional<Lag> lag;            // Only in the view.
     wire::ServerStatus status;
     TimePoint status_time = kDistantPast;
     Version first_report_version;  // Of state() when the present process first reported.
@@ -95,6 +120,10 @@ class ReplicaTracker {
     Duration admission_delay{};
   };
 
+  void StartLag(NodeId server);
+  void ConfirmVersion(NodeId server, Version version);
+  // Whether another member of its group is in the view, and is not lagging.
+  bool HasCurrentPeer(NodeId server) const;
   bool HasFault(NodeId server) const;
   // Whether its group has servers without a fault, and a gateway reaches it but none of those.
   bool IsNeededByGateway(NodeId server) const;
@@ -110,10 +139,13 @@ class ReplicaTracker {
   // Excludes each faulty server whose group has a replacement.
   void ExcludeFaultyServers();
 
-  runtime::Environment& environment_;
+  dataflow::FailureDetector& environment_;
   const replication::ConnectivityMonitor& connectivity_;
   std::vector<Server> servers_;
   wire::StateId state_;
+  wire::AttemptId preparing_attempt_;  // Its base is state_, unless it equals finished_attempt_.
+  wire::AttemptId finished_attempt_;   // Its result is state_.
+  std::vector<std::pair<NodeId, Duration>> lag_samples_;
   runtime::ServerSet view_;
   std::vector<uint32_t> member_counts_;  // In the view, for each partition.
   uint32_t uncovered_partition_count_;
@@ -121,6 +153,7 @@ class ReplicaTracker {
   runtime::ServerSet returned_servers_;  // Disjoint from view_.
   runtime::ServerSet lossy_servers_;
   uint64_t view_change_count_ = 0;
+  bool admits_servers_ = true;
 };
 
 }  // namespace neurocut::training

@@ -54,6 +54,13 @@ void StallDetector::ObserveComputation() {
   }
 }
 
+bool StallDetector::MayCatchUp(NodeId server, std::span<const NodeId> awaited_servers) const {
+  return plan_.lagging_servers.Contains(server) &&
+         detector_.GetSilence(server) < detector_.tuning().ping_timeout &&
+         std::ranges::count(awaited_servers, server) == 0 &&
+         std::ranges::count(std::views::keys(reports_), server, &Link::second) == 0;
+}
+
 std::vector<NodeId> StallDetector::PingServers(std::span<const NodeId> awaited_servers) {
   const Duration ping_delay = std::max<Duration>(detector_.tuning().ping_delay,
                                                  std::ssize(awaited_servers) * kPingDelayPerServer);
@@ -62,7 +69,7 @@ std::vector<NodeId> StallDetector::PingServers(std::span<const NodeId> awaited_s
   std::vector<NodeId> unresponsive_servers;
   for (const NodeId server : participants) {
     if (detector_.GetSilence(server)) detector_.Await(server);
-    if (!detector_.IsUnresponsive(server)) continue;
+    if (!detector_.IsUnresponsive(server) || MayCatchUp(server, awaited_servers)) continue;
     unresponsive_servers.push_back(server);
     silences_[server].unresponsive_time = detector_.GetTime();
   }
@@ -249,8 +256,10 @@ std::optional<AttemptFailure> StallDetector::Diagnose(std::span<const NodeId> aw
   const runtime::Tuning& tuning = detector_.tuning();
   const TimePoint now = detector_.GetTime();
   check_time_ = now + tuning.pause_timeout / kChecksPerPauseTimeout;
-  std::erase_if(reports_,
-                [&](const auto& entry) { return now > entry.second.time + tuning.link_timeout; });
+  std::erase_if(reports_, [&](const auto& entry) {
+    return now > entry.second.time + tuning.link_timeout ||
+           !participants_.Contains(entry.first.first);
+  });
   if (auto failure = FindSilentServers(PingServers(awaited_servers))) return failure;
   if (auto failure = FindReportedServer()) return failure;
   if (auto failure = FindSlowServer()) return failure;

@@ -54,7 +54,9 @@ class StallDetector {
     TimePoint unresponsive_time;  // The last time at which it was.
   };
 
-  // Returns the participants that are unresponsive.
+  // Whether `server` is lagging, no node waits for it, and its silence may still be a stall.
+  bool MayCatchUp(NodeId server, std::span<const NodeId> awaited_servers) const;
+  // Returns the participants that are unresponsive, except those that may catch up.
   std::vector<NodeId> PingServers(std::span<const NodeId> awaited_servers);
   void RequestSecondObservers(std::span<const NodeId> unresponsive_servers);
   bool HasResponsiveStandby(NodeId server) const;

@@ -9,7 +9,6 @@ void StallReporter::ObserveAttempt(const wire::AttemptId& attempt, NodeId coordi
   if (attempt < attempt_) return;
   if (attempt != attempt_) {
     report_times_.clear();
-    reported_peers_ = {};
     unresponsive_servers_.clear();
   }
   attempt_ = attempt;
@@ -39,7 +38,6 @@ void StallReporter::SendReport(wire::StallReport::Kind kind, NodeId peer) {
   TimePoint& report_time = report_times_.try_emplace({peer, kind}, kDistantPast).first->second;
   if (detector_.GetTime() < report_time + detector_.tuning().pause_timeout) return;
   report_time = detector_.GetTime();
-  reported_peers_.Insert(peer);
   wire::Envelope message;
   wire::StallReport& report = *message.mutable_stall_report();
   *report.mutable_attempt() = attempt_;

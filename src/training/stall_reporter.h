@@ -4,7 +4,6 @@
 
 #include "dataflow/failure_detector.h"
 #include "runtime/identifiers.h"
-#include "runtime/server_set.h"
 
 namespace neurocut::training {
 
@@ -26,7 +25,6 @@ class StallReporter {
 
   // A wait that belongs to an older attempt must not be reported, or it would fail this one too.
   bool IsCurrentAttempt(const wire::AttemptId& attempt) const { return attempt == attempt_; }
-  bool IsReported(NodeId peer) const { return reported_peers_.Contains(peer); }
 
   // `owes_report` is whether the server will still send a result of the query's attempt.
   void HandleQuery(NodeId coordinator, const wire::AttemptQuery& query, bool owes_report);
@@ -40,7 +38,6 @@ class StallReporter {
   NodeId coordinator_;
   uint32_t timeout_scale_ = 1;
   std::map<std::pair<NodeId, wire::StallReport::Kind>, TimePoint> report_times_;
-  runtime::ServerSet reported_peers_;
   std::vector<NodeId> unresponsive_servers_;  // Those that the coordinator has asked about.
 };
 

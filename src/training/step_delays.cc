@@ -1,18 +1,31 @@
 #include "training/step_delays.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace neurocut::training {
 namespace {
 
 constexpr Duration kSlowestAttemptWindow = 10s;
 constexpr size_t kMaxSlowestAttemptCount = 64;
+// The samples of one attempt are added within this time.
+constexpr Duration kMaxTraceDuration = 1ms;
 
 }  // namespace
 
 StepDelays::StepDelays(size_t node_count) : nodes_(node_count) {
   totals_.mutable_phase_seconds()->Resize(wire::AttemptTrace::Phase_ARRAYSIZE, 0);
   totals_.mutable_delay_seconds()->Resize(wire::Wait::Kind_ARRAYSIZE, 0);
+}
+
+void StepDelays::AddSample(NodeId node, Delay delay, TimePoint now) {
+  Node& entry = nodes_[node.value()];
+  const Duration interval = now - std::exchange(entry.last_sample_time, now);
+  const Duration previous_delay =
+      interval > kMaxTraceDuration ? std::exchange(entry.last_delay, {}) : Duration();
+  entry.last_delay = std::max(entry.last_delay, delay.duration);
+  if (interval <= delay.duration + kMaxTraceDuration) delay.duration += previous_delay;
+  entry.history.AddSample(delay, now);
 }
 
 void StepDelays::AddAttempt(wire::AttemptTrace trace, bool is_prepared, TimePoint now) {

@@ -19,9 +19,9 @@ class StepDelays {
     return nodes_[node.value()].history.GetTailDelay(now);
   }
 
-  void AddSample(NodeId node, Delay delay, TimePoint now) {
-    nodes_[node.value()].history.AddSample(delay, now);
-  }
+  // A `delay` that began before the node's last attempt ended continues its delay of that attempt:
+  // one stall may first last until a hedge is answered, and then make the node lag.
+  void AddSample(NodeId node, Delay delay, TimePoint now);
   // `trace` must have every phase, and only waits with a valid node and kind.
   void AddAttempt(wire::AttemptTrace trace, bool is_prepared, TimePoint now);
   // `report` must already have its nodes.
@@ -31,6 +31,9 @@ class StepDelays {
   struct Node {
     DelayHistory history;
     Duration critical_delay{};
+    // The longest sample of the last attempt that had one.
+    Duration last_delay{};
+    TimePoint last_sample_time = kDistantPast;
   };
   struct TimedTrace {
     TimePoint end_time;

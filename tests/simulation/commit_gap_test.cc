@@ -91,9 +91,18 @@ TEST_P(CommitGapTest, AttemptCommitsWithoutAPausedScorer) {
     };
     DiscardedAttemptCounter discarded_attempts;
     run.cluster.AddObserver(discarded_attempts);
+    const auto get_state_version = [&] {
+      return run.cluster.decision().record().state().version();
+    };
     run.cluster.Pause(scorer, 2s);
-    run.scheduler.RunFor(1500ms);
-    EXPECT_FALSE(is_in_view());
+    const TimePoint deadline = run.scheduler.now() + 1500ms;
+    // The scorer may have prepared the first of these steps before its pause.
+    for (int step = 0; step < 2; ++step) {
+      const uint64_t version = get_state_version();
+      EXPECT_TRUE(run.scheduler.RunUntil([&] { return get_state_version() > version; },
+                                         deadline - run.scheduler.now()));
+    }
+    run.scheduler.RunFor(deadline - run.scheduler.now());
     ExpectCommitsEverySecond(run);
     EXPECT_TRUE(is_in_view());
     EXPECT_EQ(discarded_attempts.count(), 0);

@@ -1,5 +1,7 @@
 #include "tests/simulation/ownership_checker.h"
 
+#include <set>
+
 #include "engine/delta.h"
 #include "engine/list_merger.h"
 
@@ -11,6 +13,18 @@ void OwnershipChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers
     case wire::Envelope::kPrepare:
       CheckCommitted(sender, message.prepare().base());
       return CheckPrepare(message.prepare());
+    case wire::Envelope::kTrainingRequest:
+      for (const wire::TrainingRequest::Pass& pass : message.training_request().passes()) {
+        Attempt& attempt = attempts_[message.training_request().attempt()];
+        for (const wire::BatchSlice& slice : pass.slices()) {
+          attempt.batches.emplace(runtime::GetSegmentKey(slice.segment()), slice.position());
+          attempt.max_batch_row_count = std::max<uint64_t>(attempt.max_batch_row_count,
+                                                           slice.row_begin() + slice.row_count());
+        }
+      }
+      return;
+    case wire::Envelope::kShardGradients:
+      return attempts_[message.shard_gradients().attempt()].gradient_senders.Insert(sender);
     case wire::Envelope::kShardDelta:
       return CheckDelta(sender, message.shard_delta());
     case wire::Envelope::kPrepared:
@@ -73,6 +87,41 @@ void OwnershipChecker::CheckCommitted(NodeId sender, const wire::StateId& state)
                     topology_.GetName(sender), state.version());
 }
 
+std::string_view OwnershipChecker::FindQuorumViolation(const Attempt& attempt,
+                                                       std::span<const NodeId> members,
+                                                       bool is_step) const {
+  if (members.empty()) return "a replica";
+  const bool has_dedicated_scorers =
+      !std::ranges::all_of(topology_.ListGroupMembers(topology_.GetPartition(members.front())),
+                           [this](NodeId member) { return roles_.IsTrainer(member); });
+  // A row is at least one standard row, so this may miss a large batch but never invents one.
+  const bool is_large_batch = attempt.batches.size() == 1 &&
+                              attempt.max_batch_row_count > tuning_.steps.max_training_pass_size;
+  std::set<uint32_t> domains;
+  std::multiset<uint32_t> prepared_domains;
+  int prepared_scorer_surplus = 0;
+  for (const NodeId member : members) {
+    const uint32_t domain = topology_.failure_domains[member.value()];
+    const bool is_prepared = attempt.prepared_servers.Contains(member);
+    domains.insert(domain);
+    if (!has_dedicated_scorers || !roles_.IsTrainer(member)) {
+      prepared_scorer_surplus += is_prepared ? 1 : -1;
+    }
+    if (is_prepared) {
+      prepared_domains.insert(domain);
+    } else if (!is_step || is_large_batch) {
+      return "every replica";
+    } else if (attempt.gradient_senders.Contains(member)) {
+      return "every contributor";
+    }
+  }
+  if (prepared_domains.size() < std::min<size_t>(2, members.size())) return "two replicas";
+  if (domains.size() > 1 && *prepared_domains.begin() == *prepared_domains.rbegin()) {
+    return "two failure domains";
+  }
+  return prepared_scorer_surplus < 0 ? "half of the scorers" : "";
+}
+
 void OwnershipChecker::OnDecision(const wire::Decision& decision, bool /*is_late*/) {
   const wire::StateId& state = decision.record().state();
   if (runtime::IsInitialState(state) ||
@@ -81,13 +130,19 @@ void OwnershipChecker::OnDecision(const wire::Decision& decision, bool /*is_late
   }
   Attempt& attempt = attempts_[state.attempt()];
   attempt.written_parameters = {};
-  for (const runtime::ServerSet& servers :
-       {attempt.owners, runtime::ServerSet(decision.record().view())}) {
-    for (const NodeId server : servers.ListServers()) {
-      scheduler_.Expect(attempt.prepared_servers.Contains(server),
-                        "version {} was committed before {} had prepared it", state.version(),
-                        topology_.GetName(server));
-    }
+  const runtime::ServerSet view(decision.record().view());
+  const bool is_step = !decision.record().segments().empty();
+  for (uint32_t index = 0; index < topology_.partition_count; ++index) {
+    const std::string_view violation =
+        FindQuorumViolation(attempt, view.ListGroupMembers(topology_, PartitionId(index)), is_step);
+    scheduler_.Expect(violation.empty(),
+                      "version {} was committed before {} of partition {} had prepared it",
+                      state.version(), violation, index);
+  }
+  for (const NodeId owner : attempt.owners.ListServers()) {
+    scheduler_.Expect(attempt.delta_senders.Contains(owner) || !is_step,
+                      "version {} was committed without the delta of {}", state.version(),
+                      topology_.GetName(owner));
   }
 }
 

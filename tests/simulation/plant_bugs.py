@@ -24,10 +24,28 @@ Failure = tuple[str, list[str]]
 # (name, file under src, original code, replacement)
 MUTATIONS = [
     (
-        "commit before every server is prepared",
-        "training/prepare_phase.h",
-        "return unprepared_count_ == 0;",
-        "return std::ranges::all_of(groups_, [](auto& g) { return g.entries.count(g.leader); });",
+        "commit on one prepared replica",
+        "training/commit_quorum.h",
+        "kCommitQuorumSize = 2;",
+        "kCommitQuorumSize = 1;",
+    ),
+    (
+        "commit on the replicas of one failure domain",
+        "training/commit_quorum.cc",
+        "prepared_domains.size() >= std::min(kCommitQuorumSize, domains.size())",
+        "prepared_domains.size() >= std::min<size_t>(1, domains.size())",
+    ),
+    (
+        "commit without the scorers",
+        "training/commit_quorum.cc",
+        "2 * prepared_scorer_count >= scorer_count",
+        "prepared_scorer_count <= scorer_count",
+    ),
+    (
+        "commit without a contributor",
+        "training/prepare_phase.cc",
+        "(plan_.awaits_every_replica || IsContributor(member))",
+        "plan_.awaits_every_replica",
     ),
     (
         "write deltas before every delta has arrived",

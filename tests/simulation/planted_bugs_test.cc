@@ -27,21 +27,22 @@ void ExpectCaught(std::string_view symptom, std::function<void(Simulation&)> pla
   EXPECT_THAT(FindFailure(symptom, std::move(plant_bug)), HasSubstr(symptom));
 }
 
-TEST(PlantedBugsTest, CommitBeforeEveryServerIsPrepared) {
-  // The first report of a group to its leader also speaks for the members that come later.
+TEST(PlantedBugsTest, CommitOnOnePreparedReplica) {
+  // Only the first server of a group gets deltas, and its reports also speak for the others.
   ExpectCaught("had prepared it", [](Simulation& run) {
-    run.cluster.set_interceptor([&run](NodeId sender, NodeId receiver, wire::Envelope& message) {
-      const runtime::Topology& topology = run.cluster.topology();
-      if (topology.GetReplicaCount(PartitionId(0)) != 3 ||
-          topology.GetRole(receiver) != runtime::Role::kServer)
-        return true;
-      if (message.has_shard_delta()) return topology.GetReplicaIndex(receiver) != 2;
-      if (!message.has_prepared() || topology.GetReplicaIndex(sender) != 1) return true;
-      wire::Prepared::Entry forged = message.prepared().entries(0);
-      forged.set_server(topology.GetServer(topology.GetPartition(sender), 2).value());
-      *message.mutable_prepared()->add_entries() = forged;
-      return true;
-    });
+    run.cluster.set_interceptor(
+        [&run](NodeId /*sender*/, NodeId receiver, wire::Envelope& message) {
+          const runtime::Topology& topology = run.cluster.topology();
+          if (message.has_shard_delta()) return topology.GetReplicaIndex(receiver) == 0;
+          if (message.prepared().entries().empty()) return true;
+          wire::Prepared::Entry forged = message.prepared().entries(0);
+          for (const NodeId member :
+               topology.ListGroupMembers(topology.GetPartition(NodeId(forged.server())))) {
+            forged.set_server(member.value());
+            *message.mutable_prepared()->add_entries() = forged;
+          }
+          return true;
+        });
   });
 }
 

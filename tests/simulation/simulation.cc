@@ -18,7 +18,7 @@ Simulation::Simulation(uint64_t seed, std::unique_ptr<model::Network> network,
       history(scheduler, *model,
               MakeRandomRows(model->settings(), kScoreRowCount, scheduler.random()).rows,
               options.tuning.steps.max_batch_visit_count),
-      ownership(scheduler, cluster.topology()),
+      ownership(scheduler, cluster.topology(), cluster.tuning()),
       durability(scheduler, cluster.topology()),
       coverage(cluster.topology()),
       clients(scheduler, cluster, history, model->settings()) {

@@ -34,7 +34,7 @@ std::vector<uint32_t> ListLateNodes(const wire::ClusterReport& report) {
   return nodes;
 }
 
-// Stalls the link of the next delta to another server, in a group with several owners.
+// Stalls the links of the next delta to the other servers, in a group with several owners.
 class DeltaStaller final : public Observer {
  public:
   DeltaStaller(SimulatedCluster& cluster, Duration duration)
@@ -49,7 +49,9 @@ class DeltaStaller final : public Observer {
     }
     if (sender_ || !message.has_shard_delta() || sender != leader_) return;
     sender_ = sender;
-    cluster_.network().AddCut({sender}, {receivers.back()}, CutKind::kDelay, duration_);
+    for (const NodeId receiver : receivers.subspan(1)) {
+      cluster_.network().AddCut({sender}, {receiver}, CutKind::kDelay, duration_);
+    }
   }
 
  private:

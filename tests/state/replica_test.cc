@@ -30,14 +30,24 @@ TEST(ReplicaTest, AppendsOnlyDeltasThatWereComputedFromItsOwnValues) {
   state.id.set_version(1);
 
   state.range_changes.add_overwritten_hashes(hash + 1);
-  EXPECT_TRUE(absl::IsAborted(replica.Append(state, {delta})));
+  const auto apply_delta = [&] {
+    replica.Prepare(state, {delta});
+    replica.StartCommit(CommittedStateId(state.id));
+    Status status;
+    while (replica.is_catching_up()) {
+      EXPECT_EQ(replica.FindCommitted(state.id), nullptr);
+      status = replica.ComputeCatchUpSlice();
+    }
+    return status;
+  };
+  EXPECT_TRUE(absl::IsAborted(apply_delta()));
   EXPECT_EQ(replica.mismatched_range(), 0);
   replica.CommitThrough(CommittedStateId(state.id));
   EXPECT_EQ(replica.FindCommitted(state.id), nullptr);
   EXPECT_EQ(replica.partition().ComputeDigest(threads), digest);
 
   state.range_changes.set_overwritten_hashes(0, hash);
-  EXPECT_TRUE(replica.Append(state, {delta}).ok());
+  EXPECT_TRUE(apply_delta().ok());
   EXPECT_EQ(replica.newest()->version(), Version(1));
 }
 

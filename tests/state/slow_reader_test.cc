@@ -25,7 +25,9 @@ class SlowReaderTest : public testing::Test {
       state.id.set_version(replica_.newest()->id.version() + 1);
       state.range_changes.mutable_overwritten_hashes()->Resize(
           replica_.partition().store().range_count(), 0);
-      ASSERT_TRUE(replica_.Append(state, {}).ok());
+      replica_.Prepare(state, {});
+      replica_.CommitThrough(CommittedStateId(state.id));
+      ASSERT_EQ(replica_.newest()->id, state.id);
       source_.Advance();
       replica_.TrimUndoLog();
     }

@@ -31,7 +31,9 @@ bool ReceivesDeltasAfterDigest(Duration digest_time_per_connection) {
   ReplicaState state{next_state};
   state.range_changes.mutable_overwritten_hashes()->Resize(
       replica.partition().store().range_count(), 0);
-  EXPECT_TRUE(replica.Append(state, {}).ok());
+  replica.Prepare(state, {});
+  replica.CommitThrough(CommittedStateId(state.id));
+  EXPECT_EQ(replica.newest()->id, state.id);
 
   const auto connection_count = static_cast<int64_t>(replica.partition().connection_count());
   environment.AdvanceTime(3s + connection_count * digest_time_per_connection);

@@ -60,9 +60,6 @@ TEST_F(StallReporterTest, SilentPeerIsReportedBeforeItsDueTimeAndThenAsUnreachab
   due_time_ = base_.GetTime() + 3s;
   EXPECT_THAT(RunFor(tuning_.ping_delay + tuning_.pause_timeout), ElementsAre(Report::SILENT));
   EXPECT_THAT(RunFor(tuning_.link_timeout), testing::Contains(Report::UNREACHABLE));
-  EXPECT_TRUE(reporter_.IsReported(kPeer));
-  reporter_.ObserveAttempt(MakeAttemptId(3), kCoordinator, 1);
-  EXPECT_FALSE(reporter_.IsReported(kPeer));
 }
 
 TEST_F(StallReporterTest, SecondObserverConfirmsOnlyASilentServer) {
