@@ -90,6 +90,8 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
   }
   Call& call = calls_[*index];
   call.is_answered = true;
+  delays_.AddReply(router_.detector_.GetTime() - hop_start_time_, reply.residence_us() * 1us,
+                   reply.queue_us() * 1us);
   if (options_.waits != nullptr) RecordReply(call, server);
   if (call.forward) {
     const std::vector<HedgedCall::Request>& requests = call.forward->pending_requests();
@@ -102,6 +104,7 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
   if (--unanswered_count_ == calls_.size() / 2) next_check_time_ = kDistantPast;
   if (unanswered_count_ != 0) return;
   calls_.clear();
+  delays_.FinishHop();
   pass_.FinishHop();
   if (options_.pass_class == wire::TRAINING && is_finished() && result().is_over_budget) {
     CancelTraces();

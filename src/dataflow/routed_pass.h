@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "dataflow/pass.h"
+#include "dataflow/queue_meter.h"
 #include "dataflow/router.h"
 #include "dataflow/wait_recorder.h"
 #include "runtime/score_trace.h"
@@ -51,6 +52,7 @@ class RoutedPass {
   const std::optional<PassFailure>& failure() const { return failure_; }
   TimePoint start_time() const { return start_time_; }
   const runtime::HopDurations& hop_durations() const { return hop_durations_; }
+  PassDelays GetDelays() const { return delays_.GetSums(); }
   // For each stage so far, the server of each of its partitions.
   const std::vector<std::vector<NodeId>>& stage_servers() const { return stage_servers_; }
 
@@ -93,6 +95,7 @@ class RoutedPass {
   TimePoint hop_start_time_;
   TimePoint traced_time_;  // hop_durations_ covers the present hop until then.
   runtime::HopDurations hop_durations_;
+  PassDelayRecorder delays_;
   TimePoint next_check_time_ = kDistantPast;
   wire::Envelope request_;  // Reused, so that its payload is allocated once.
 };

@@ -38,6 +38,7 @@ void StageRunner::HandleRequest(NodeId router, wire::StageRequest& request,
   Enqueue(request.pass_class(), {.key = key,
                                  .context = *std::move(context),
                                  .is_training = request.pass_class() == wire::TRAINING,
+                                 .is_bulk = request.pass_class() == wire::BULK_SCORING,
                                  .rank = request.rank(),
                                  .arrival_time = now,
                                  .deadline = now + request.timeout_ms() * 1ms,
@@ -80,7 +81,7 @@ void StageRunner::FinishTask(StageTask task) {
     traces_.emplace(key, std::move(task));
     return;
   }
-  SendReply(task.key, task.is_backward, evaluator.TakeReply());
+  SendReply(task.key, task.is_backward, evaluator.TakeReply(), MeasureDelays(task));
   if (task.is_backward) {
     ++task.context.gradients.lock()->backward_count;
   } else if (evaluator.stage_index() == 0) {
@@ -89,11 +90,21 @@ void StageRunner::FinishTask(StageTask task) {
   }
 }
 
+wire::StageReply StageRunner::MeasureDelays(const StageTask& task) {
+  wire::StageReply delays;
+  if (task.is_training) return delays;
+  const TimePoint now = environment_.GetTime();
+  delays.set_residence_us((now - task.arrival_time) / 1us);
+  delays.set_queue_us(queue_meters_[task.is_bulk ? 1 : 0].RecordReply(task.arrival_time, now) /
+                      1us);
+  return delays;
+}
+
 void StageRunner::SendReply(const StageTask::Key& key, bool is_backward,
-                            StatusOr<std::string> payload) {
+                            StatusOr<std::string> payload, wire::StageReply delays) {
   const auto [router, pass_id, stage_index] = key;
   wire::Envelope message;
-  wire::StageReply& reply = *message.mutable_stage_reply();
+  wire::StageReply& reply = *message.mutable_stage_reply() = std::move(delays);
   reply.set_pass_id(pass_id);
   reply.set_stage_index(stage_index);
   reply.set_is_backward(is_backward);

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 
+#include "dataflow/queue_meter.h"
 #include "dataflow/stage_task.h"
 #include "dataflow/task_queue.h"
 #include "engine/workspace.h"
@@ -39,7 +41,10 @@ class StageRunner {
  private:
   void Enqueue(wire::PassClass pass_class, StageTask task);
   void FinishTask(StageTask task);
-  void SendReply(const StageTask::Key& key, bool is_backward, StatusOr<std::string> payload);
+  void SendReply(const StageTask::Key& key, bool is_backward, StatusOr<std::string> payload,
+                 wire::StageReply delays = {});
+  // Returns a reply with only the delays of a scoring `task`.
+  wire::StageReply MeasureDelays(const StageTask& task);
 
   runtime::Environment& environment_;
   const plan::StageGraph& graph_;
@@ -48,6 +53,7 @@ class StageRunner {
   std::map<StageTask::Key, StageTask> traces_;  // The answered forward requests of training passes.
   TimePoint busy_start_time_;  // Of the interval that is not yet in a busy_duration.
   double scored_row_count_ = 0;
+  std::array<QueueMeter, 2> queue_meters_;  // By StageTask::is_bulk.
 };
 
 }  // namespace neurocut::dataflow

@@ -45,6 +45,7 @@ struct StageTask {
   Key key;
   StageContext context;
   bool is_training = false;
+  bool is_bulk = false;
   bool is_backward = false;
   uint32_t rank = 0;
   TimePoint arrival_time;

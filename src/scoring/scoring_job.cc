@@ -67,6 +67,7 @@ void ScoringJob::FinishPass(const RunningPass& running) {
   context_.running_size -= running.size;
   pass_start_time_ = running.pass->start_time();
   hop_durations_ = running.pass->hop_durations();
+  delays_ = running.pass->GetDelays();
   context_.estimator.ObserveWork(EstimateByteCount(rows.count), result.work);
   if (!result.is_over_budget) {
     std::ranges::copy(result.rows, results_.begin() + rows.begin);

@@ -42,6 +42,7 @@ class ScoringJob {
   // Of the pass that finished last.
   TimePoint pass_start_time() const { return pass_start_time_; }
   const runtime::HopDurations& hop_durations() const { return hop_durations_; }
+  const dataflow::PassDelays& delays() const { return delays_; }
 
   // Requires has_waiting_rows(). Router::Advance must follow.
   void StartPass(uint64_t max_size);
@@ -77,6 +78,7 @@ class ScoringJob {
   std::vector<dataflow::RowResult> results_;
   TimePoint pass_start_time_;
   runtime::HopDurations hop_durations_;
+  dataflow::PassDelays delays_;
 };
 
 }  // namespace neurocut::scoring
