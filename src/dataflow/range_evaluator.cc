@@ -252,11 +252,16 @@ int64_t RangeEvaluator::ReturnList() {
     distinct_neurons[index] = &neurons.items[record++->tag];
   });
   if (word_count > 0) {
-    engine::LineVerifier verifier;
-    for (const ActiveNeuron* neuron : distinct_neurons) {
-      destinations.AddLineTo(verifier, neuron->index - first_index);
-    }
-    if (!store.RecordCheck(verifier.VerifyLines())) return time;
+    const auto get_mask = [&](size_t index) -> const uint64_t& {
+      return destinations[distinct_neurons[index]->index - first_index];
+    };
+    uint32_t syndromes = 0;
+    engine::VisitWithPrefetch(
+        distinct_neurons.size(), [&](size_t index) { PrefetchLine(&get_mask(index)); },
+        [&](size_t index) {
+          syndromes |= engine::CheckedArray<uint64_t>::ComputeSyndrome(get_mask(index));
+        });
+    if (!store.RecordCheck(syndromes == 0)) return time;
   }
   for (uint32_t word = 0; word < word_count; ++word) {
     Appender masks(returned.destinations[word], distinct_neurons.size());

@@ -7,5 +7,4 @@ target_compile_options(neurocut_engine PRIVATE -fno-tree-slp-vectorize -Wno-miss
 # Rank lookups need a population count. Without this flag each one is a call into libgcc.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   target_compile_options(neurocut_engine PRIVATE -mpopcnt)
-  set_source_files_properties(checked_array.cc PROPERTIES COMPILE_OPTIONS -msse4.2)
 endif()

@@ -14,7 +14,7 @@ BiasBounds::BiasBounds(const model::ModelSettings& settings, const CellStore& st
     layers_[index].bounds_hash = layers_[index].HashBounds();
     for (LocalIndex neuron = store.layer_offsets[index]; neuron < store.layer_offsets[index + 1];
          ++neuron) {
-      RecordBias(index, neuron, store.cells[store.GetNeuronCell(neuron)].value, store);
+      RecordBias(index, neuron, store.GetValue(store.GetNeuronCell(neuron)), store);
     }
   }
 }
@@ -90,9 +90,9 @@ std::vector<LocalIndex> BiasBounds::FindBiasActivatedNeurons(const CellLineReade
     std::ranges::transform(batch, indices.begin(), [&](LocalIndex neuron) {
       return store.GetNeuronCell(neuron) / kCellsPerLine;
     });
-    if (!reader.FindLines(indices, lines)) return {};
+    if (!reader.ReadLines(indices, lines)) return {};
     for (const CellLine* const* line = lines.addresses.data(); const LocalIndex neuron : batch) {
-      const float bias = (**line++)[store.GetNeuronCell(neuron) % kCellsPerLine].value;
+      const float bias = (*line++)->values[store.GetNeuronCell(neuron) % kCellsPerLine];
       if (bias > threshold) neurons[active_count++] = neuron;
     }
   }

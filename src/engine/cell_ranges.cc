@@ -59,70 +59,67 @@ size_t StoreSourcesInRange(std::span<const Activation> sources, model::NeuronId 
   return count;
 }
 
-// Bit i is set if the key of cell i is a LocalIndex below `target`, and clear for any other one.
-HWY_INLINE uint32_t FindLowerTargets(const CellLine& line, LocalIndex target) {
+// Bit i is set if the stored key of cell i is below `key`.
+HWY_INLINE uint32_t FindLowerKeys(const CellLine& line, uint32_t key) {
   const hn::CappedTag<int32_t, kCellsPerLine> tag;
   uint32_t bits = 0;
   for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(tag)) {
-    hn::Vec<decltype(tag)> keys;
-    hn::Vec<decltype(tag)> values;
-    hn::LoadInterleaved2(tag, reinterpret_cast<const int32_t*>(&line[offset].key), keys, values);
-    bits |= GetMaskBits(tag, hn::Lt(keys, hn::Set(tag, static_cast<int32_t>(target)))) << offset;
+    const auto keys =
+        hn::And(hn::Load(tag, reinterpret_cast<const int32_t*>(&line.key_words[offset])),
+                hn::Set(tag, CellLine::kKeyMask));
+    bits |= GetMaskBits(tag, hn::Lt(keys, hn::Set(tag, static_cast<int32_t>(key)))) << offset;
   }
   return bits;
 }
 
-// The first cell of the non-empty range [begin, end) whose key is at least `target`, or `end`.
+// The first cell of the non-empty range [begin, end) whose target is at least `target`, or `end`.
 // Few connections skip a layer, so it starts at the end.
-HWY_INLINE ParameterIndex FindLowerBound(const CellLine* lines, int64_t begin, int64_t end,
+HWY_INLINE ParameterIndex FindLowerBound(const CellStore& store, int64_t begin, int64_t end,
                                          LocalIndex target) {
   constexpr int kMaxLinePairCount = 4;
+  const CellLine* const lines = store.lines.data();
+  const uint32_t key = target - store.first_hidden_neuron();
   const int64_t first_line = static_cast<uint64_t>(begin) / kCellsPerLine;
   for (int count = 0; count < kMaxLinePairCount; ++count) {
     const int64_t last_line = static_cast<uint64_t>(end - 1) / kCellsPerLine;
     const int64_t first_cell = (last_line - 1) * kCellsPerLine;
-    const uint32_t bits = (FindLowerTargets(lines[std::max(first_line, last_line - 1)], target) |
-                           FindLowerTargets(lines[last_line], target) << kCellsPerLine) &
+    const uint32_t bits = (FindLowerKeys(lines[std::max(first_line, last_line - 1)], key) |
+                           FindLowerKeys(lines[last_line], key) << kCellsPerLine) &
                           ((1U << (end - first_cell)) - 1);
     end = std::max(begin, first_cell + std::bit_width(bits));
     if (SelectValue(end == begin, 1U, bits) != 0) return end;
   }
-  const Cell* const cells = lines->data();
-  return std::ranges::lower_bound(cells + begin, cells + end, target, {}, &Cell::key) - cells;
+  return store.FindLowerBound(begin, end, target);
 }
 
 // Splits the ranges at `positions` at their first target of at least `target`, and keeps one part.
 void TrimRanges(const CellStore& store, LocalIndex target, bool keeps_lower_targets,
                 std::span<const uint32_t> positions, CellRanges& ranges) {
-  const CellLine* const lines = store.lines();
-  const Cell* const cells = store.cells.data();
   ParameterIndex* const begins = ranges.begins.data();
   uint32_t* const sizes = ranges.sizes.data();
-#pragma GCC unroll 4
-  for (const uint32_t position : positions) {
-    PrefetchLine(cells + (begins[position] + sizes[position] - 1));
-  }
-  for (const uint32_t position : positions) {
-    const Cell* const end = cells + (begins[position] + sizes[position]);
-    PrefetchLine(end - std::min(sizes[position], kCellsPerLine + 1));
-    PrefetchLine(end - std::min(sizes[position], 2 * kCellsPerLine + 1));
-  }
-  LineVerifier verifier;
-  for (const uint32_t position : positions) {
-    const ParameterIndex begin = begins[position];
-    const ParameterIndex end = begin + sizes[position];
-    const ParameterIndex bound = FindLowerBound(lines, begin, end, target);
-    // The search has compared the cells on both sides of `bound`. If those are intact, it is
-    // correct.
-    if (bound == begin || bound == end) {
-      store.cells.AddLineTo(verifier, std::min(bound, end - 1));
-    } else {
-      store.cells.AddPairTo(verifier, bound - 1);
-    }
-    begins[position] = keeps_lower_targets ? begin : bound;
-    sizes[position] = keeps_lower_targets ? bound - begin : end - bound;
-  }
-  store.RecordCheck(verifier.VerifyLines());
+  uint32_t syndromes = 0;
+  VisitWithPrefetch(
+      positions.size(),
+      [&](size_t index) HWY_ATTR {
+        const uint32_t size = sizes[positions[index]];
+        const ParameterIndex end = begins[positions[index]] + size;
+        PrefetchLine(&store.GetLine(end - 1));
+        PrefetchLine(&store.GetLine(end - std::min(size, kCellsPerLine + 1)));
+        PrefetchLine(&store.GetLine(end - std::min(size, 2 * kCellsPerLine + 1)));
+      },
+      [&](size_t index) HWY_ATTR {
+        const uint32_t position = positions[index];
+        const ParameterIndex begin = begins[position];
+        const ParameterIndex end = begin + sizes[position];
+        const ParameterIndex bound = FindLowerBound(store, begin, end, target);
+        // The search has compared the cells on both sides of `bound`. If those are intact, it is
+        // correct.
+        syndromes |=
+            store.ComputeSyndromes(std::max(bound, begin + 1) - 1, std::min(bound, end - 1) + 1);
+        begins[position] = keeps_lower_targets ? begin : bound;
+        sizes[position] = keeps_lower_targets ? bound - begin : end - bound;
+      });
+  store.RecordCheck(syndromes == 0);
 }
 
 }  // namespace neurocut::engine::HWY_NAMESPACE
@@ -193,7 +190,7 @@ size_t FindCellRanges(const model::ModelSettings& settings, const CellStore& sto
   size_t search_count = 0;
   if (store.layer_offsets[layer_index] == store.layer_offsets[layer_index + 1]) {
     std::ranges::fill(sizes, 0);
-  } else if (store.layers.has_offsets()) {
+  } else if (store.layers.has_ranges()) {
     store.RecordCheck(store.layers.FindRanges(layer_index, ids, sizes.data()));
   } else if (store.RecordCheck(store.sources.FindRanges(ids, sizes.data()))) {
     search_count = TrimToLayer(settings, store, layer_index, sources, lowest_id, ranges, buffer);

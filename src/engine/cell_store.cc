@@ -16,8 +16,8 @@ namespace {
 constexpr uint32_t kMinPartitionsForDestinations = 16;
 constexpr uint64_t kMaxCellCount = std::numeric_limits<ParameterIndex>::max();
 
-// The limit for a flat SourceIndex, and again for a LayerIndex.
-size_t GetMaxFlatIndexBytes(const CellStore& store) {
+// The limit for a SourceIndex that has rare sources by id, and again for a LayerIndex.
+size_t GetMaxOptionalIndexBytes(const CellStore& store) {
   return (size_t{1} << 19) + store.connection_count / 2;
 }
 
@@ -32,14 +32,14 @@ Status ValidateCellCount(uint64_t cell_count, uint32_t partition_count) {
 // Fills the cells from `first_cell`, which exist already.
 Status CopyConnections(const model::SourceRows& rows, ParameterIndex first_cell,
                        uint32_t neuron_count, const RankBitmap& neurons, CellStore& store) {
-  Cell* cell = store.cells.data() + first_cell;
   for (const model::Connection& connection : rows.connections) {
     if (connection.target >= neuron_count || !neurons.Find(connection.target).is_member) {
       return MakeError(StatusCode::kDataLoss,
                        "the network slice has a connection to neuron {} of another partition",
                        connection.target);
     }
-    *cell++ = {neurons.Find(connection.target).rank, connection.weight};
+    store.InitializeConnection(first_cell++, neurons.Find(connection.target).rank,
+                               connection.weight);
   }
   return OkStatus();
 }
@@ -82,9 +82,9 @@ Status LoadConnections(const model::Network& network, const model::NetworkSlice&
     for (Task& task : tasks) {
       RETURN_IF_ERROR(task.status);
       RETURN_IF_ERROR(ValidateCellCount(
-          store.cells.size() + task.rows.connections.size() + neuron_cell_count, partition_count));
-      task.first_cell = store.cells.size();
-      store.cells.Grow(task.rows.connections.size());
+          store.cell_count() + task.rows.connections.size() + neuron_cell_count, partition_count));
+      task.first_cell = store.cell_count();
+      store.AppendCells(task.rows.connections.size());
       for (size_t index = 0; index < task.rows.sources.size(); ++index) {
         store.connection_count += task.rows.connection_counts[index];
         sources.Append(task.rows.sources[index]);
@@ -93,7 +93,7 @@ Status LoadConnections(const model::Network& network, const model::NetworkSlice&
           store.range_source_words.push_back(task.rows.sources[index] / RankBitmap::kIdsPerWord);
         }
       }
-      NEUROCUT_CHECK(store.connection_count == store.cells.size());
+      NEUROCUT_CHECK(store.connection_count == store.cell_count());
     }
     threads.RunTasks(tasks.size(), [&](size_t index, size_t) {
       tasks[index].status =
@@ -101,16 +101,8 @@ Status LoadConnections(const model::Network& network, const model::NetworkSlice&
     });
     for (const Task& task : tasks) RETURN_IF_ERROR(task.status);
   }
-  if (source_offsets.size() > SourceIndex::kMaxKeyCount) {
-    return MakeError(
-        StatusCode::kOutOfRange,
-        "{} neurons have connections into one of {} partitions; the limit is {}, so use "
-        "more partitions",
-        source_offsets.size() - 1, partition_count, SourceIndex::kMaxKeyCount - 1);
-  }
-  store.sources =
-      SourceIndex(std::move(sources), source_offsets.span(), GetMaxFlatIndexBytes(store));
-  store.layers = LayerIndex(network.settings(), store, GetMaxFlatIndexBytes(store), threads);
+  store.sources = SourceIndex(sources, source_offsets.span(), GetMaxOptionalIndexBytes(store));
+  store.layers = LayerIndex(network.settings(), store, GetMaxOptionalIndexBytes(store), threads);
   return OkStatus();
 }
 
@@ -126,17 +118,14 @@ void LoadNeurons(const model::NetworkSlice& slice, ThreadPool& threads, CellStor
   const std::span<const model::NeuronId> ids = slice.GetNeuronIds();
   if (const std::span inputs = ids.first(store.layer_offsets[1]); !inputs.empty()) {
     store.first_input = inputs.front();
-    store.inputs = RankBitmap(inputs.back() - inputs.front() + 1);
-    for (const model::NeuronId id : inputs) store.inputs.Append(id - store.first_input);
+    RankBitmap bitmap(inputs.back() - inputs.front() + 1);
+    for (const model::NeuronId id : inputs) bitmap.Append(id - store.first_input);
+    store.inputs = bitmap.CopyWords(bitmap.word_count());
   }
-  store.cells.Grow(ids.size() * kNeuronFieldCount);
+  store.AppendCells(ids.size() * kNeuronFieldCount);
   VisitRanges(ids.size(), threads, [&](size_t begin, size_t end) {
     for (LocalIndex neuron = begin; neuron < end; ++neuron) {
-      const model::NeuronParameters parameters = slice.GetNeuron(neuron);
-      Cell* cells = &store.cells[store.GetNeuronCell(neuron)];
-      cells[kBiasField] = {ids[neuron], parameters.bias};
-      cells[kOutputWeightField] = {ids[neuron], parameters.output_weight.value};
-      cells[kSquareSumField] = {ids[neuron], parameters.output_weight.square_sum};
+      store.InitializeNeuron(neuron, ids[neuron], slice.GetNeuron(neuron));
     }
   });
 }
@@ -216,6 +205,13 @@ StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId p
   for (const model::LayerSettings& layer : network.settings().layers) {
     store.layer_offsets.push_back(std::ranges::lower_bound(ids, layer.end) - ids.begin());
   }
+  if (const size_t count = ids.size() - store.first_hidden_neuron();
+      count > kMaxHiddenNeuronCount) {
+    return MakeError(StatusCode::kOutOfRange,
+                     "with {} partitions, one has {} hidden neurons; the limit is {}, so use more "
+                     "partitions",
+                     partition_count, count, kMaxHiddenNeuronCount);
+  }
   size_t min_slice_count = partition_count;
   for (const uint32_t layer : assignment.ListLayers(partition)) {
     min_slice_count = std::min(min_slice_count, assignment.layer_partitions[layer].size());
@@ -229,8 +225,7 @@ StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId p
   if (partition_count >= kMinFilteredInputReaders && HasLaterInputReader(network.settings())) {
     LoadInputDestinations(*slice, threads, store);
   }
-  store.cells.ComputeChecksums();
-  store.inputs.ComputeChecksums();
+  store.ComputeChecksums(threads);
   store.destinations.ComputeChecksums();
   store.input_destinations.ComputeChecksums();
   store.layout_hash = store.HashLayout();
@@ -238,6 +233,32 @@ StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId p
     store.index_block_hashes.push_back(HashBytes(block));
   }
   return store;
+}
+
+void CellStore::AppendCells(size_t count) {
+  cell_count_ += count;
+  lines.Grow((cell_count_ + kCellsPerLine - 1) / kCellsPerLine - lines.size());
+}
+
+void CellStore::InitializeNeuron(LocalIndex neuron, model::NeuronId id,
+                                 model::NeuronParameters parameters) {
+  InitializeCell(GetNeuronCell(neuron, kBiasField), id & CellLine::kKeyMask, parameters.bias);
+  InitializeCell(GetNeuronCell(neuron, kOutputWeightField), id >> CellLine::kKeyBits,
+                 parameters.output_weight.value);
+  InitializeCell(GetNeuronCell(neuron, kSquareSumField), 0, parameters.output_weight.square_sum);
+}
+
+void CellStore::ComputeChecksums(ThreadPool& threads) {
+  VisitRanges(lines.size(), threads, [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) lines[index].SetChecksum(index);
+  });
+}
+
+ParameterIndex CellStore::FindLowerBound(ParameterIndex begin, ParameterIndex end,
+                                         LocalIndex target) const {
+  const auto indices = std::views::iota(begin, end);
+  const auto get_target = [this](ParameterIndex index) { return GetTarget(index); };
+  return begin + (std::ranges::lower_bound(indices, target, {}, get_target) - indices.begin());
 }
 
 uint64_t CellStore::HashLayout() const {
@@ -251,10 +272,10 @@ uint64_t CellStore::HashLayout() const {
 
 Status CellStore::ValidateChanges(std::span<const Change> changes) const {
   for (const auto& [index, value] : changes) {
-    if (index >= cells.size()) {
+    if (index >= cell_count()) {
       return MakeError(StatusCode::kDataLoss,
                        "parameter index {} is out of range; the partition has {} parameters", index,
-                       cells.size());
+                       cell_count());
     }
     if (!IsValidValue(index, value)) {
       return MakeError(StatusCode::kDataLoss, "value {} is out of range for parameter index {}",
@@ -276,15 +297,15 @@ std::vector<std::string_view> CellStore::ListIndexBlocks() const {
   std::ranges::for_each(layers.ListArrays(), add_array);
   add_array(inputs.bytes());
   add_array(ViewBytes(layer_offsets));
-  add_array(ViewBytes(destinations.span()));
-  add_array(ViewBytes(input_destinations.span()));
+  add_array(destinations.bytes());
+  add_array(input_destinations.bytes());
   add_array(ViewBytes(range_source_words));
   return blocks;
 }
 
 uint64_t CellStore::GetMemoryBytes() const {
-  return cells.GetMemoryBytes() + sources.size_bytes() + layers.size_bytes() + inputs.size_bytes() +
-         destinations.GetMemoryBytes() + input_destinations.GetMemoryBytes();
+  return lines.size_bytes() + sources.size_bytes() + layers.size_bytes() + inputs.size_bytes() +
+         destinations.size_bytes() + input_destinations.size_bytes();
 }
 
 }  // namespace neurocut::engine

@@ -7,6 +7,7 @@
 #include <bit>
 #include <cmath>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -14,8 +15,10 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/thread_pool.h"
+#include "engine/cell_line.h"
 #include "engine/checked_array.h"
 #include "engine/layer_index.h"
+#include "engine/prefetched_loop.h"
 #include "engine/rank_bitmap.h"
 #include "engine/source_index.h"
 #include "model/network.h"
@@ -34,18 +37,12 @@ struct Change {
   bool operator==(const Change&) const = default;
 };
 
-// One parameter. `key` never changes: it is the target's LocalIndex in a connection cell, and the
-// NeuronId in a neuron cell.
+// One parameter as it is read. `key` never changes: it is the target's LocalIndex in a connection
+// cell, and the NeuronId in a neuron cell.
 struct Cell {
   uint32_t key;
   float value;
 };
-
-// The cells of one cache line, and the position of such a line in its partition.
-inline constexpr uint32_t kCellsPerLine = kCacheLineBytes / sizeof(Cell);
-inline constexpr uint32_t kFullLineMask = (1U << kCellsPerLine) - 1;
-using CellLine = std::array<Cell, kCellsPerLine>;
-using LineIndex = uint32_t;
 
 // Replicas keep a digest for each aligned range of this many cells; see range_digests.h.
 inline constexpr size_t kCellsPerRange = 1 << 22;
@@ -60,16 +57,51 @@ inline bool IsBroadcastLayer(const model::ModelSettings& settings, uint32_t laye
          settings.layers[layer_index].has_outgoing_connections;
 }
 
-// Only the values of `cells` change after loading, and only through SetValue.
+// The stored key of a connection is its target's rank among the partition's hidden neurons. That of
+// a bias is the low bits of the neuron's id, that of an output weight the other bits, and that of a
+// square sum 0. Only the values change after loading, and only through SetValue.
 struct CellStore {
-  // Fails with kOutOfRange if ParameterIndex cannot number the partition's parameters.
+  static constexpr size_t kMaxHiddenNeuronCount = size_t{1} << CellLine::kKeyBits;
+
+  // Fails with kOutOfRange if ParameterIndex cannot number the partition's parameters, or if it has
+  // more than kMaxHiddenNeuronCount hidden neurons.
   static StatusOr<CellStore> Load(const model::Network& network, PartitionId partition,
                                   const model::LayerAssignment& assignment, ThreadPool& threads);
 
-  size_t cell_count() const { return cells.size(); }
+  // These four build the cells, in this order. layer_offsets must be set.
+  void AppendCells(size_t count);
+  void InitializeConnection(ParameterIndex index, LocalIndex target, float weight) {
+    InitializeCell(index, target - first_hidden_neuron(), weight);
+  }
+  void InitializeNeuron(LocalIndex neuron, model::NeuronId id, model::NeuronParameters parameters);
+  void ComputeChecksums(ThreadPool& threads);
+
+  size_t cell_count() const { return cell_count_; }
   size_t range_count() const { return (cell_count() + kCellsPerRange - 1) / kCellsPerRange; }
-  Cell GetCell(ParameterIndex index) const { return cells[index]; }
-  const CellLine* lines() const { return reinterpret_cast<const CellLine*>(cells.data()); }
+  LocalIndex first_hidden_neuron() const { return layer_offsets[1]; }
+  const CellLine& GetLine(ParameterIndex index) const { return lines[index / kCellsPerLine]; }
+  const float& GetValue(ParameterIndex index) const {
+    return GetLine(index).values[index % kCellsPerLine];
+  }
+  uint32_t GetStoredKey(ParameterIndex index) const {
+    return GetLine(index).GetKey(index % kCellsPerLine);
+  }
+  LocalIndex GetTarget(ParameterIndex connection) const {
+    return first_hidden_neuron() + GetStoredKey(connection);
+  }
+  static model::NeuronId JoinNeuronId(uint32_t bias_key, uint32_t output_weight_key) {
+    return bias_key | output_weight_key << CellLine::kKeyBits;
+  }
+  model::NeuronId GetNeuronId(LocalIndex neuron) const {
+    return JoinNeuronId(GetStoredKey(GetNeuronCell(neuron, kBiasField)),
+                        GetStoredKey(GetNeuronCell(neuron, kOutputWeightField)));
+  }
+  Cell GetCell(ParameterIndex index) const {
+    return {IsConnection(index) ? GetTarget(index) : GetNeuronId(GetNeuron(index)),
+            GetValue(index)};
+  }
+  // The first of the connections [begin, end) whose target is at least `target`, or `end`.
+  ParameterIndex FindLowerBound(ParameterIndex begin, ParameterIndex end, LocalIndex target) const;
   ParameterIndex GetNeuronCell(LocalIndex neuron, NeuronField field = kBiasField) const {
     return connection_count + neuron * kNeuronFieldCount + field;
   }
@@ -96,14 +128,9 @@ struct CellStore {
            records.begin();
   }
 
-  // Updates the line's checksum by the difference, so that an earlier memory error stays
-  // detectable. Calls for different lines may run concurrently.
+  // See CellLine::SetValue. Calls for different lines may run concurrently.
   void SetValue(ParameterIndex index, float value) {
-    Cell& cell = cells[index];
-    cells.checksums()[index / kCellsPerLine] ^= ComputeChecksumChange(
-        index % kCellsPerLine,
-        std::bit_cast<uint64_t>(cell) ^ std::bit_cast<uint64_t>(Cell{cell.key, value}));
-    cell.value = value;
+    lines[index / kCellsPerLine].SetValue(index % kCellsPerLine, value);
   }
 
   // Whether a reader has found a memory error. Results that were incomplete at that time are then
@@ -114,24 +141,62 @@ struct CellStore {
     if (!is_intact) std::atomic_ref(has_failed_check).store(true);
     return is_intact;
   }
+  // 0 if the line of the cell `index` is intact.
+  [[gnu::always_inline]] uint32_t ComputeSyndrome(ParameterIndex index) const {
+    return GetLine(index).ComputeSyndrome(index / kCellsPerLine);
+  }
+  // The same for the lines of the non-empty range [begin, end).
+  [[gnu::always_inline]] uint32_t ComputeSyndromes(ParameterIndex begin, ParameterIndex end) const {
+    uint32_t syndromes = 0;
+    for (LineIndex index = begin / kCellsPerLine; index <= (end - 1) / kCellsPerLine; ++index) {
+      syndromes |= lines[index].ComputeSyndrome(index);
+    }
+    return syndromes;
+  }
+  // RecordCheck for the line of the cell get_index(item) of each of `items`.
+  template <typename Item, typename Projection = decltype(&std::remove_const_t<Item>::index)>
+  bool VerifyCells(std::span<Item> items,
+                   Projection get_index = &std::remove_const_t<Item>::index) const {
+    uint32_t syndromes = 0;
+    VisitWithPrefetch(
+        items.size(),
+        [&](size_t position) { PrefetchLine(&GetLine(std::invoke(get_index, items[position]))); },
+        [&](size_t position) {
+          syndromes |= ComputeSyndrome(std::invoke(get_index, items[position]));
+        });
+    return RecordCheck(syndromes == 0);
+  }
   // RecordCheck for the lines that an update of `records` reads: of each connection and its
   // target's id, and of each neuron. They ascend by their member `index`. Those beyond the cells
   // are skipped.
   template <typename Record>
   bool VerifyParameters(std::span<Record> records) const {
     const std::span connections = records.first(CountConnections(records));
-    LineVerifier verifier;
-    for (const Record& record : connections) cells.AddLineTo(verifier, record.index);
-    if (!RecordCheck(verifier.VerifyLines())) return false;
-    for (const Record& record : connections) {
-      cells.AddLineTo(verifier, GetNeuronCell(cells[record.index].key));
-    }
-    for (const Record& record : records.subspan(connections.size())) {
-      if (record.index >= cell_count()) break;
-      cells.AddLineTo(verifier, GetNeuronCell(GetNeuron(record.index)));
-      cells.AddLineTo(verifier, GetNeuronCell(GetNeuron(record.index), kSquareSumField));
-    }
-    return RecordCheck(verifier.VerifyLines());
+    const std::span neurons(records.begin() + connections.size(),
+                            std::ranges::lower_bound(records, cell_count(), {}, &Record::index));
+    const auto verify_neurons = [this](std::span<Record> part, auto get_neuron, uint32_t count) {
+      uint32_t syndromes = 0;
+      const auto get_cell = [&](size_t position) {
+        return GetNeuronCell(get_neuron(part[position].index));
+      };
+      VisitWithPrefetch(
+          part.size(),
+          [&](size_t position) {
+            PrefetchLine(&GetLine(get_cell(position)));
+            PrefetchLine(&GetLine(get_cell(position) + count - 1));
+          },
+          [&](size_t position) {
+            syndromes |= ComputeSyndromes(get_cell(position), get_cell(position) + count);
+          });
+      return RecordCheck(syndromes == 0);
+    };
+    return VerifyCells(connections) &&
+           verify_neurons(
+               connections, [this](ParameterIndex index) { return GetTarget(index); },
+               kOutputWeightField + 1) &&
+           verify_neurons(
+               neurons, [this](ParameterIndex index) { return GetNeuron(index); },
+               kNeuronFieldCount);
   }
   // Of the members that passes read and that are too small for a CheckedArray.
   uint64_t HashLayout() const;
@@ -147,17 +212,17 @@ struct CellStore {
   }
   // Fails with kDataLoss unless each change names a cell and its value is within that cell's range.
   Status ValidateChanges(std::span<const Change> changes) const;
-  // The memory of the arrays other than `cells`, in blocks of at most 256 KiB.
+  // The memory of the arrays other than `lines`, in blocks of at most 256 KiB.
   std::vector<std::string_view> ListIndexBlocks() const;
   uint64_t GetMemoryBytes() const;
 
   // The connections by source and then by target, followed by the neurons.
-  CheckedArray<Cell> cells;
+  HugePageArray<CellLine> lines;
   uint32_t connection_count = 0;
   SourceIndex sources;
   LayerIndex layers;
   // The input neurons of this partition, as id - first_input. The rank is the LocalIndex.
-  RankBitmap inputs{0};
+  CheckedArray<RankBitmap::Word> inputs;
   model::NeuronId first_input = 0;
   // Layer l has the local indices [layer_offsets[l], layer_offsets[l + 1]).
   std::vector<LocalIndex> layer_offsets;
@@ -173,6 +238,15 @@ struct CellStore {
   std::vector<uint64_t> index_block_hashes;
   uint64_t layout_hash = 0;  // HashLayout() at the time of loading.
   mutable bool has_failed_check = false;
+
+ private:
+  void InitializeCell(ParameterIndex index, uint32_t key, float value) {
+    CellLine& line = lines[index / kCellsPerLine];
+    line.key_words[index % kCellsPerLine] = key;
+    line.values[index % kCellsPerLine] = value;
+  }
+
+  size_t cell_count_ = 0;
 };
 
 // The digest term of a neuron cell.

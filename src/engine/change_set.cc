@@ -100,7 +100,7 @@ bool ParameterReader::RestoreLine(LineIndex index, CellLine& line) const {
   for (size_t step = later_steps_.size(); step-- > 0;) {
     const std::span old_values = later_steps_[step]->FindOldValues(begin, end);
     if (!later_steps_[step]->VerifyOldValues(old_values, begin, end)) return false;
-    for (const Change& change : old_values) line[change.index - begin].value = change.value;
+    for (const Change& change : old_values) line.SetValue(change.index - begin, change.value);
   }
   return true;
 }

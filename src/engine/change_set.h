@@ -117,8 +117,6 @@ class ParameterReader {
   // version into it. Returns false if an old value is corrupt.
   [[nodiscard]] bool RestoreLine(LineIndex index, CellLine& line) const;
 
-  Cell ReadCell(ParameterIndex index) const { return {store_.cells[index].key, ReadValue(index)}; }
-
   // Fills `cells` with consecutive cells, from the index `begin` on.
   void ReadCells(ParameterIndex begin, std::span<Cell> cells) const {
     if (cells.empty()) return;
@@ -128,7 +126,7 @@ class ParameterReader {
   }
 
   float ReadValue(ParameterIndex index) const {
-    float value = store_.cells[index].value;
+    float value = store_.GetValue(index);
     for (size_t step = later_steps_.size(); step-- > 0;) {
       value = later_steps_[step]->FindOldValue(index, value);
     }

@@ -1,93 +1,78 @@
-// Arrays with a checksum for each cache line, so that a reader detects a memory error before it
-// uses the data. See journal/bug-bit-flip-wrong-scores.md.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <cstring>
+#include <string_view>
 
+#include "base/bytes.h"
+#include "engine/checksum.h"
 #include "engine/huge_page_array.h"
 
 namespace neurocut::engine {
 
-// A CRC-32C. It detects every error of up to five bits in a line and its checksum, and misses about
-// one in 2^31 larger ones.
-using LineChecksum = uint32_t;
-
-LineChecksum ComputeLineChecksum(const void* line);
-// The bits that flip in a line's checksum if `flipped_bits` flip in its 64-bit word `word_index`.
-LineChecksum ComputeChecksumChange(size_t word_index, uint64_t flipped_bits);
-
-// Detects every error of up to three bits in a 64-bit word and its checksum.
-using WordChecksum = uint16_t;
-
-WordChecksum ComputeWordChecksum(uint64_t word);
-
-// Compares lines with their checksums in batches, so that their cache misses overlap.
-// NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only entry_count_ entries are read.
-class LineVerifier {
- public:
-  // Both arguments must stay valid until VerifyLines.
-  void AddLine(const void* line, const LineChecksum* checksum) {
-    PrefetchLine(line);
-    PrefetchLine(checksum);
-    entries_[entry_count_++] = {line, checksum};
-    if (entry_count_ == entries_.size()) CompareEntries();
-  }
-
-  // Returns true if every line that was ever added matches its checksum.
-  [[nodiscard]] bool VerifyLines() {
-    CompareEntries();
-    return mismatched_bits_ == 0;
-  }
-
- private:
-  struct Entry {
-    const void* line;
-    const LineChecksum* checksum;
-  };
-
-  void CompareEntries();
-
-  std::array<Entry, 128> entries_;
-  size_t entry_count_ = 0;
-  LineChecksum mismatched_bits_ = 0;
-};
-
-// Whoever changes an element after ComputeChecksums must update its line's checksum.
+// An array whose cache lines each end with their checksum. It must not change after
+// ComputeChecksums. Thread safety is that of std::vector.
 template <typename T>
-class CheckedArray : public HugePageArray<T> {
+class CheckedArray {
  public:
-  static constexpr size_t kElementsPerLine = kCacheLineBytes / sizeof(T);
-  static_assert(kCacheLineBytes % sizeof(T) == 0);
+  size_t size() const { return size_; }
+  size_t size_bytes() const { return lines_.size_bytes(); }
+  std::string_view bytes() const { return ViewBytes(lines_.span()); }
 
-  using HugePageArray<T>::HugePageArray;
+  const T& operator[](size_t index) const { return GetElement(lines_.data(), index); }
+  T& operator[](size_t index) { return const_cast<T&>(GetElement(lines_.data(), index)); }
+  // For a loop that keeps the address of the first element in a register.
+  static const T& GetElement(const void* first_element, size_t index) {
+    const Line& line = static_cast<const Line*>(first_element)[index / kElementsPerLine];
+    return line.elements[index % kElementsPerLine];
+  }
 
-  size_t GetMemoryBytes() const { return this->size_bytes() + checksums_.size_bytes(); }
-  // By line.
-  LineChecksum* checksums() { return checksums_.data(); }
-  const LineChecksum* checksums() const { return checksums_.data(); }
-
-  // Call it once, when the array has its final size.
+  // Appends `count` elements whose bits are 0.
+  void Grow(size_t count) {
+    size_ += count;
+    lines_.Grow((size_ + kElementsPerLine - 1) / kElementsPerLine - lines_.size());
+  }
+  void Append(const T& value) {
+    Grow(1);
+    (*this)[size_ - 1] = value;
+  }
   void ComputeChecksums() {
-    checksums_.Grow((this->size() + kElementsPerLine - 1) / kElementsPerLine);
-    for (size_t line = 0; line < checksums_.size(); ++line) {
-      checksums_[line] = ComputeLineChecksum(this->data() + line * kElementsPerLine);
+    for (Line& line : std::span(lines_.data(), lines_.size())) {
+      char* const bytes = reinterpret_cast<char*>(&line);
+      // The CRC of the data, whose length is made a whole number of words by leading zeros.
+      uint32_t head = 0;
+      std::memcpy(&head, bytes, sizeof(head));
+      const uint32_t checksum = ComputeCrc<kDataBytes / sizeof(uint64_t)>(
+          bytes + sizeof(head), ExtendCrc(/*crc=*/0, uint64_t{head ^ GetSeed(bytes)} << 32));
+      std::memcpy(bytes + kDataBytes, &checksum, sizeof(checksum));
     }
   }
 
-  // Adds the line that holds the element `index`.
-  void AddLineTo(LineVerifier& verifier, size_t index) const {
-    const size_t line = index / kElementsPerLine;
-    verifier.AddLine(this->data() + line * kElementsPerLine, checksums() + line);
-  }
-  // The same for the elements `index` and `index` + 1.
-  void AddPairTo(LineVerifier& verifier, size_t index) const {
-    AddLineTo(verifier, index);
-    if ((index + 1) % kElementsPerLine == 0) AddLineTo(verifier, index + 1);
+  // 0 if the line of `element`, which is in such an array, is intact.
+  [[gnu::always_inline]] static uint32_t ComputeSyndrome(const T& element) {
+    const size_t offset =
+        kElementsPerLine == 1 ? 0 : reinterpret_cast<uintptr_t>(&element) % kCacheLineBytes;
+    const char* const line = reinterpret_cast<const char*>(&element) - offset;
+    return ComputeLineSyndrome(line, GetSeed(line));
   }
 
  private:
-  HugePageArray<LineChecksum> checksums_;
+  static constexpr size_t kDataBytes = kCacheLineBytes - sizeof(uint32_t);
+  static constexpr size_t kElementsPerLine = kDataBytes / sizeof(T);
+
+  struct alignas(kCacheLineBytes) Line {
+    std::array<T, kElementsPerLine> elements;
+    std::array<char, kCacheLineBytes - sizeof(elements)> padding_and_checksum;
+  };
+
+  // A line from another address then has the wrong checksum.
+  static uint32_t GetSeed(const void* line) {
+    return static_cast<uint32_t>(reinterpret_cast<uintptr_t>(line) / kCacheLineBytes);
+  }
+
+  HugePageArray<Line> lines_;
+  size_t size_ = 0;
 };
 
 }  // namespace neurocut::engine

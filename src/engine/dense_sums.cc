@@ -40,20 +40,17 @@ struct VisitBatch {
 HWY_INLINE void ReadLine(const Tile& tile, size_t line, uint32_t* keys, model::Fixed* terms) {
   static constexpr std::array<uint32_t, kCellsPerLine> kCellBits = {1, 2, 4, 8, 16, 32, 64, 128};
   const LineTag tag;
-  const hn::RebindToFloat<LineTag> float_tag;
   const uint32_t source_position = tile.source_positions[line];
   const auto key_offsets = hn::Set(tag, tile.key_offsets[source_position]);
   const auto cell_masks = hn::Set(tag, tile.cell_masks[line]);
-  HWY_ALIGN float weights[kCellsPerLine];
+  const CellLine& cells = *tile.lines[line];
   for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(tag)) {
-    hn::Vec<LineTag> targets;
-    hn::Vec<LineTag> values;
-    hn::LoadInterleaved2(tag, &(*tile.lines[line])[offset].key, targets, values);
+    const auto targets =
+        hn::And(hn::Load(tag, &cells.key_words[offset]), hn::Set(tag, CellLine::kKeyMask));
     const auto cell_bits = hn::LoadU(tag, &kCellBits[offset]);
     hn::Store(hn::IfThenElse(hn::TestBit(cell_masks, cell_bits), hn::Add(targets, key_offsets),
                              hn::Add(hn::Set(tag, tile.key_count()), cell_bits)),
               tag, keys + offset);
-    hn::Store(hn::BitCast(float_tag, values), float_tag, weights + offset);
   }
   const hn::CappedTag<double, kCellsPerLine> double_tag;
   const hn::Rebind<float, decltype(double_tag)> weight_tag;
@@ -64,8 +61,8 @@ HWY_INLINE void ReadLine(const Tile& tile, size_t line, uint32_t* keys, model::F
 #pragma GCC unroll 2
   for (uint32_t offset = 0; offset < kCellsPerLine; offset += hn::Lanes(double_tag)) {
     // The product is exact, so it does not matter whether the addition is fused.
-    const auto sums = hn::MulAdd(hn::PromoteTo(double_tag, hn::Load(weight_tag, weights + offset)),
-                                 activations, zeros);
+    const auto sums = hn::MulAdd(
+        hn::PromoteTo(double_tag, hn::Load(weight_tag, &cells.values[offset])), activations, zeros);
     hn::Store(hn::Sub(hn::BitCast(bits_tag, sums), hn::BitCast(bits_tag, zeros)), bits_tag,
               reinterpret_cast<uint64_t*>(terms + offset));
   }
@@ -98,29 +95,34 @@ HWY_NOINLINE void AddBatch(const VisitBatch& batch, size_t line_count, model::Fi
   }
 }
 
-// `sums` has kFullLineMask elements after those of the keys.
-void AddAllVisits(const Tile tile, model::Fixed* sums) {
+// `sums` has kFullLineMask elements after those of the keys. Returns false if a line is corrupt.
+bool AddAllVisits(const Tile tile, model::Fixed* sums) {
   if (MayExceedMaxProduct(tile.own_sources)) [[unlikely]] {
+    if (!tile.VerifyAllLines()) return false;
     for (uint32_t visit = 0; visit < tile.line_count * kCellsPerLine; ++visit) {
       if ((tile.cell_masks[visit / kCellsPerLine] >> visit % kCellsPerLine & 1) == 0) continue;
       model::Fixed& sum = sums[tile.GetKey(visit)];
       sum = model::AddFixed(sum, tile.ComputeTerm(visit));
     }
-    return;
+    return true;
   }
+  tile.PrefetchFirstBlocks();
   VisitBatch batch;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   for (size_t first_line = 0; first_line < tile.line_count; first_line += VisitBatch::kLineCount) {
     const size_t line_count = std::min(VisitBatch::kLineCount, tile.line_count - first_line);
+    uint32_t syndromes = 0;
     for (size_t block = 0; block < line_count; block += kLinesPerBlock) {
-      tile.PrefetchLaterBlock(first_line + block);
+      syndromes |= tile.VerifyBlock(first_line + block);
 #pragma GCC unroll 4
       for (size_t offset = 0; offset < kLinesPerBlock; ++offset) {
         const size_t line = block + offset;
         ReadLine(tile, first_line + line, batch.keys[line], batch.terms[line]);
       }
     }
+    if (syndromes != 0) return false;
     AddBatch(batch, line_count, sums);
   }
+  return true;
 }
 
 // `sums` has kCellsPerLine spare elements, and so has `keys`.
@@ -150,16 +152,17 @@ namespace neurocut::engine {
 HWY_EXPORT(AddAllVisits);
 HWY_EXPORT(StoreKeysOverBound);
 
-void SumAllVisits(const Tile& tile, ScratchArray<model::Fixed>& sums,
+bool SumAllVisits(const Tile& tile, ScratchArray<model::Fixed>& sums,
                   ScratchArray<uint32_t>& keys) {
   sums.clear();
   sums.resize(tile.key_count() + kFullLineMask);
   std::memset(sums.data(), 0, sums.size() * sizeof(model::Fixed));
-  HWY_DYNAMIC_DISPATCH(AddAllVisits)(tile, sums.data());
+  if (!HWY_DYNAMIC_DISPATCH(AddAllVisits)(tile, sums.data())) return false;
   sums.resize(tile.key_count());
   keys.clear();
   keys.resize(tile.key_count() + kCellsPerLine);
   keys.resize(HWY_DYNAMIC_DISPATCH(StoreKeysOverBound)(sums, tile.sum_bound, keys.data()));
+  return true;
 }
 
 }  // namespace neurocut::engine

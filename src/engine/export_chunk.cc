@@ -14,14 +14,9 @@ constexpr uint64_t kNeuronsPerChunk = 4096;
 std::vector<Cell> ReadCells(const ParameterReader& reader, const UndoTable& undo_table,
                             ParameterIndex begin, ParameterIndex end) {
   const CellStore& store = reader.store();
-  LineVerifier verifier;
-  for (size_t index = begin - begin % kCellsPerLine; index < end; index += kCellsPerLine) {
-    store.cells.AddLineTo(verifier, index);
-  }
-  store.RecordCheck(verifier.VerifyLines() && reader.VerifyOldValues(begin, end));
-  std::vector<Cell> cells(store.cells.data() + begin, store.cells.data() + end);
-  reader.VisitOldValues(begin, end,
-                        [&](Change change) { cells[change.index - begin].value = change.value; });
+  store.RecordCheck(store.ComputeSyndromes(begin, end) == 0 && reader.VerifyOldValues(begin, end));
+  std::vector<Cell> cells(end - begin);
+  reader.ReadCells(begin, cells);
   undo_table.RestoreValues(begin, cells);
   return cells;
 }

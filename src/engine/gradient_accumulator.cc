@@ -138,11 +138,9 @@ void GradientAccumulator::Range::SplitGradients(std::span<const Gradient> gradie
   const CellStore& store = *sums_->store_;
   const std::span connections = gradients.first(store.CountConnections(gradients));
   // A corrupt target would send a part of a connection's gradient to a second owner.
-  LineVerifier verifier;
-  for (const Gradient& gradient : connections) store.cells.AddLineTo(verifier, gradient.index);
-  store.RecordCheck(verifier.VerifyLines());
+  store.VerifyCells(connections);
   for (const Gradient& gradient : connections) {
-    append_gradient(gradient, store.GetCell(gradient.index).key);
+    append_gradient(gradient, store.GetTarget(gradient.index));
   }
   for (const Gradient& gradient : gradients.subspan(connections.size())) {
     append_gradient(gradient, store.GetNeuron(gradient.index));

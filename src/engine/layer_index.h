@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/thread_pool.h"
-#include "engine/checked_array.h"
+#include "engine/range_table.h"
 #include "model/settings.h"
 
 namespace neurocut::engine {
@@ -20,33 +20,33 @@ struct CellStore;
 class LayerIndex {
  public:
   LayerIndex() = default;
-  // Reads the connections, `sources` and `layer_offsets` of `store`. It has offsets only if there
-  // are several hidden layers, `sources` is flat, and they take at most `max_bytes`.
+  // Reads the connections, `sources` and `layer_offsets` of `store`. It has ranges only if there
+  // are several hidden layers, and they take about `max_bytes` at most.
   LayerIndex(const model::ModelSettings& settings, const CellStore& store, size_t max_bytes,
              ThreadPool& threads);
 
-  size_t size_bytes() const { return offsets_.GetMemoryBytes(); }
-  std::array<std::string_view, 2> ListArrays() const {
-    return {ViewBytes(has_skips_), ViewBytes(offsets_.span())};
+  size_t size_bytes() const { return ranges_.size_bytes(); }
+  std::array<std::string_view, 3> ListArrays() const {
+    return {ViewBytes(has_skips_), ranges_.ListArrays()[0], ranges_.ListArrays()[1]};
   }
 
   // Whether the layer has a connection beyond the next layer, which must have neurons here.
   bool HasSkipConnections(uint32_t layer_index) const { return has_skips_[layer_index] != 0; }
   const std::vector<uint8_t>& skip_flags() const { return has_skips_; }
 
-  bool has_offsets() const { return offsets_.size() != 0; }
+  bool has_ranges() const { return ranges_.size_bytes() != 0; }
   // SourceIndex::FindRanges for the connections into one layer, which must have neurons here.
-  // Requires has_offsets(), and `ids` of earlier layers.
+  // Requires has_ranges(), and `ids` of earlier layers.
   [[nodiscard]] bool FindRanges(uint32_t layer_index, std::span<uint32_t> ids,
                                 uint32_t* sizes) const;
 
  private:
   std::vector<uint8_t> has_skips_;  // By layer.
   // The partition's hidden neurons are in layer_count_ layers from first_layer_ on. A source's
-  // connections into the nth of them start at the cell offsets_[id * layer_count_ + n].
+  // connections into the nth of them have the key id * layer_count_ + n.
   uint32_t first_layer_ = 0;
   uint32_t layer_count_ = 0;
-  CheckedArray<uint32_t> offsets_;
+  RangeTable ranges_;
 };
 
 }  // namespace neurocut::engine

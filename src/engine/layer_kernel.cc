@@ -83,59 +83,77 @@ class GroupEvaluator {
     }
   }
 
-  // Prefetches kFields of the neuron of each of `items`, and calls read(get_cell). That must call
-  // get_cell(neuron, field) for exactly those cells, in order. Returns false instead if a line is
-  // corrupt.
-  template <NeuronField... kFields, typename Item>
+  // Calls read(get_cell), which must call get_cell(neuron, field) for the consecutive kFields of
+  // the neuron of each of `items`, in order. The cells have their stored keys. Returns false
+  // instead if a line is corrupt.
+  template <NeuronField kFirstField, NeuronField... kLaterFields, typename Item>
   bool ReadNeuronCells(std::span<Item> items, LocalIndex std::remove_const_t<Item>::* neuron,
                        auto read) {
     const auto get_index = [first_cell = store_.GetNeuronCell(0)](LocalIndex index,
                                                                   NeuronField field) {
       return first_cell + size_t{index} * kNeuronFieldCount + field;
     };
-    scratch_.buffer.resize(sizeof...(kFields) * items.size());
-    for (LineIndex* line = scratch_.buffer.data(); const Item& item : items) {
-      ((*line++ = get_index(item.*neuron, kFields) / kCellsPerLine), ...);
+    const auto starts_line = [](size_t cell, NeuronField field) {
+      return field == kFirstField || cell % kCellsPerLine == 0;
+    };
+    scratch_.buffer.clear();
+    {
+      Appender lines(scratch_.buffer, (1 + sizeof...(kLaterFields)) * items.size());
+      for (const Item& item : items) {
+#pragma GCC unroll 3
+        for (const NeuronField field : {kFirstField, kLaterFields...}) {
+          const size_t cell = get_index(item.*neuron, field);
+          lines.AppendIf(starts_line(cell, field), static_cast<LineIndex>(cell / kCellsPerLine));
+        }
+      }
     }
-    if (!reader_.FindLines(scratch_.buffer, scratch_.neuron_lines)) return false;
+    if (!reader_.ReadLines(scratch_.buffer, scratch_.neuron_lines)) return false;
     spent_time_ += std::ssize(scratch_.buffer) * old_line_work_;
-    read([=, line = scratch_.neuron_lines.addresses.data()](LocalIndex index,
-                                                            NeuronField field) mutable {
-      return (**line++)[get_index(index, field) % kCellsPerLine];
+    read([=, next_line = scratch_.neuron_lines.addresses.data()](LocalIndex index,
+                                                                 NeuronField field) mutable {
+      const size_t cell = get_index(index, field);
+      next_line += static_cast<size_t>(starts_line(cell, field));
+      const CellLine& line = *next_line[-1];
+      return Cell{line.GetKey(cell % kCellsPerLine), line.values[cell % kCellsPerLine]};
     });
     return true;
   }
 
   // Appends the group's inputs that this partition owns to output_.
   [[gnu::noinline]] void AppendOwnedInputs() {
-    LineVerifier verifier;
-    if (target_end_ != 0) store_.cells.AddLineTo(verifier, store_.GetNeuronCell(target_end_ - 1));
-    if (!store_.RecordCheck(verifier.VerifyLines())) return;
     const model::NeuronId first_id = store_.first_input;
-    const uint32_t id_count =
-        target_end_ == 0 ? 0
-                         : store_.GetCell(store_.GetNeuronCell(target_end_ - 1)).key - first_id + 1;
+    uint32_t id_count = 0;
+    if (target_end_ != 0) {
+      const ParameterIndex last_cell = store_.GetNeuronCell(target_end_ - 1);
+      if (!store_.RecordCheck(store_.ComputeSyndromes(last_cell, last_cell + kNeuronFieldCount) ==
+                              0)) {
+        return;
+      }
+      id_count = store_.GetNeuronId(target_end_ - 1) - first_id + 1;
+    }
+    uint32_t syndromes = 0;
     const size_t first_neuron = output_.neurons.items.size();
     for (uint32_t row = group_begin_; row < group_end_; ++row) {
       const std::span sources = GetSources(row, input_.rows[row].is_stopped ? row : row + 1);
       Appender neurons(output_.neurons.items, sources.size());
+      const std::span positions = FindSourcesInRange(sources, first_id, id_count, scratch_.buffer);
       if (id_count == target_end_) {  // The ids are consecutive.
-        for (const uint32_t position :
-             FindSourcesInRange(sources, first_id, id_count, scratch_.buffer)) {
+        for (const uint32_t position : positions) {
           const auto [id, value] = sources[position];
           neurons.AppendIf(IsNonZero(value), id, id - first_id, value);
         }
       } else {
-        for (const auto [id, value] : sources) {
-          const uint32_t offset = SelectValue(IsNonZero(value), id - first_id, id_count);
-          const auto [is_member, rank] = store_.inputs.Find(std::min(offset, id_count - 1));
-          if (offset < id_count) store_.inputs.AddLineTo(verifier, offset);
-          neurons.AppendIf(SelectValue(is_member, offset, id_count) < id_count, id, rank, value);
+        for (const uint32_t position : positions) {
+          const auto [id, value] = sources[position];
+          const RankBitmap::Word& word = store_.inputs[(id - first_id) / RankBitmap::kIdsPerWord];
+          syndromes |= CheckedArray<RankBitmap::Word>::ComputeSyndrome(word);
+          const auto [is_member, rank] = word.Find(id - first_id);
+          neurons.AppendIf(IsNonZero(SelectValue(is_member, value, 0.0F)), id, rank, value);
         }
       }
       output_.neurons.offsets.push_back(neurons.size());
     }
-    if (!store_.RecordCheck(verifier.VerifyLines())) return;
+    if (!store_.RecordCheck(syndromes == 0)) return;
     const std::span neurons = std::span(output_.neurons.items).subspan(first_neuron);
     ReadNeuronCells<kOutputWeightField>(neurons, &ActiveNeuron::index, [&](auto get_cell) {
       for (ActiveNeuron& neuron : neurons) {
@@ -180,7 +198,8 @@ class GroupEvaluator {
       is_stopped = !AdmitRow(row);
       if (is_stopped) break;
       const size_t end = GetPosition(row + 1);
-      const uint32_t key_offset = (row - begin) * target_count - target_begin_;
+      const uint32_t key_offset =
+          (row - begin) * target_count - (target_begin_ - store_.first_hidden_neuron());
       for (size_t position = GetPosition(row); position < end; position += kMaxLaneCount) {
         std::fill_n(&scratch_.key_offsets[position], kMaxLaneCount, key_offset);
       }
@@ -226,7 +245,9 @@ class GroupEvaluator {
       row = OpenTile(row, tile);
       if (store_.is_corrupt()) return false;
       const int64_t old_count = std::ssize(scratch_.candidates);
-      scratch_.summer.SumTile(tile, bias_activated_neurons_, scratch_.candidates);
+      if (!store_.RecordCheck(
+              scratch_.summer.SumTile(tile, bias_activated_neurons_, scratch_.candidates)))
+        return false;
       spent_time_ += (std::ssize(scratch_.candidates) - old_count) * kCandidateWork;
       if (is_training_) TraceTile(tile);
     } while (row < group_end_ && spent_time_ / 2 < time_budget);
@@ -262,8 +283,9 @@ class GroupEvaluator {
           ActiveNeuron* const neurons = output_.neurons.items.data();
           Appender positions(scratch_.linear_positions, candidates.size());
           for (const auto [row, neuron, sum] : candidates) {
-            const auto [id, bias] = get_cell(neuron, kBiasField);
-            const float output_weight = get_cell(neuron, kOutputWeightField).value;
+            const auto [bias_key, bias] = get_cell(neuron, kBiasField);
+            const auto [weight_key, output_weight] = get_cell(neuron, kOutputWeightField);
+            const model::NeuronId id = CellStore::JoinNeuronId(bias_key, weight_key);
             const float activation = model::ComputeActivation(sum, bias, threshold, cap);
             new (neurons + count) ActiveNeuron{id, neuron, activation, output_weight};
             // Floats of at least +0 have the order of their bits.

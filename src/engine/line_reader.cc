@@ -105,10 +105,18 @@ namespace neurocut::engine {
 HWY_EXPORT(ComputeAddresses);
 HWY_EXPORT(FindCopies);
 
+bool VerifyLines(std::span<const LineIndex> indices, const CellLine* const* lines) {
+  uint32_t syndromes = 0;
+  VisitWithPrefetch(
+      indices.size(), [&](size_t position) { PrefetchLine(lines[position]); },
+      [&](size_t position) { syndromes |= lines[position]->ComputeSyndrome(indices[position]); });
+  return syndromes == 0;
+}
+
 bool CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
   lines.addresses.clear();
   lines.addresses.resize(indices.size());
-  HWY_DYNAMIC_DISPATCH(ComputeAddresses)(indices, store().lines(), lines.addresses.data());
+  HWY_DYNAMIC_DISPATCH(ComputeAddresses)(indices, store().lines.data(), lines.addresses.data());
   for (size_t step = old_lines_.size(); step-- > 0;) {
     // Until it lists a line, a step may have the bits of the step whose memory it reuses.
     if (old_lines_[step].line_count() == 0) continue;
@@ -117,27 +125,12 @@ bool CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines&
       return false;
     }
   }
-  return store().RecordCheck(VerifyLines(indices, lines) &&
-                             (searched_step_count() == 0 || ReconstructLines(indices, lines)));
+  return searched_step_count() == 0 || store().RecordCheck(ReconstructLines(indices, lines));
 }
 
-bool CellLineReader::VerifyLines(std::span<const LineIndex> indices,
-                                 const FetchedLines& lines) const {
-  LineVerifier verifier;
-  const LineChecksum* const stored_checksums = store().cells.checksums();
-  for (size_t position = 0; position < indices.size(); ++position) {
-    const CellLine* const line = lines.addresses[position];
-    const LineChecksum* checksum = stored_checksums + indices[position];
-    for (const OldLines& step : old_lines_) {
-      const size_t rank =
-          (reinterpret_cast<uintptr_t>(line) - reinterpret_cast<uintptr_t>(step.copies())) /
-          sizeof(CellLine);
-      const size_t count = step.line_count();
-      checksum = SelectValue(rank < count, step.checksums() + std::min(rank, count), checksum);
-    }
-    verifier.AddLine(line, checksum);
-  }
-  return verifier.VerifyLines();
+bool CellLineReader::ReadLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
+  return FindLines(indices, lines) &&
+         store().RecordCheck(VerifyLines(indices, lines.addresses.data()));
 }
 
 bool CellLineReader::ReconstructLines(std::span<const LineIndex> indices,
@@ -148,12 +141,15 @@ bool CellLineReader::ReconstructLines(std::span<const LineIndex> indices,
                          [](LineIndex index) { return index * kCellsPerLine; });
   values_.PrefetchOldValues(first_cells);
   lines.copies.resize(indices.size());
-  for (size_t position = 0; position < indices.size(); ++position) {
-    CellLine& copy = lines.copies[position];
-    copy = *std::exchange(lines.addresses[position], &copy);
-    if (!values_.RestoreLine(indices[position], copy)) return false;
-  }
-  return true;
+  bool is_intact = true;
+  VisitWithPrefetch(
+      indices.size(), [&](size_t position) { PrefetchLine(lines.addresses[position]); },
+      [&](size_t position) {
+        CellLine& copy = lines.copies[position];
+        copy = *std::exchange(lines.addresses[position], &copy);
+        is_intact &= values_.RestoreLine(indices[position], copy);
+      });
+  return is_intact;
 }
 
 }  // namespace neurocut::engine

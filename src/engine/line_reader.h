@@ -11,8 +11,11 @@ namespace neurocut::engine {
 
 struct FetchedLines {
   ScratchArray<const CellLine*> addresses;
-  ScratchArray<CellLine> copies;  // Storage for lines that had to be reconstructed.
+  AlignedScratchArray<CellLine> copies;  // Storage for lines that had to be reconstructed.
 };
+
+// Whether each of `lines` is intact, and has the same element of `indices` as its index.
+[[nodiscard]] bool VerifyLines(std::span<const LineIndex> indices, const CellLine* const* lines);
 
 // It and the addresses that it returns are valid until the partition changes. Thread-safe.
 class CellLineReader {
@@ -27,12 +30,13 @@ class CellLineReader {
   // The number of steps that FindLines searches for each line.
   size_t searched_step_count() const { return values_.later_step_count(); }
 
-  // Replaces `lines` with one address for each of `indices`. It verifies the lines. If it
-  // returns false, store().is_corrupt() is true and the addresses must not be used.
+  // Replaces `lines` with one address for each of `indices`. The caller must verify each line that
+  // it uses. If it returns false, store().is_corrupt() is true and the addresses must not be used.
   [[nodiscard]] bool FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
+  // FindLines, which also verifies the lines.
+  [[nodiscard]] bool ReadLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
 
  private:
-  bool VerifyLines(std::span<const LineIndex> indices, const FetchedLines& lines) const;
   bool ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
 
   ParameterReader values_;

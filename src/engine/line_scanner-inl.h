@@ -57,21 +57,28 @@ HWY_INLINE hn::Vec<Tag> SetByLine(Tag tag, size_t line, auto get_value) {
                         hn::Set(tag, get_value(line + 1)));
 }
 
+// `keys` include the checksum bits.
 HWY_INLINE void LoadCells(const CellLine* const* line, [[maybe_unused]] size_t offset,
                           hn::Vec<CellTag>& keys, hn::Vec<CellTag>& values) {
   const CellTag tag;
 #if HWY_MAX_BYTES >= 64
-  const auto first = hn::LoadU(tag, &line[0]->front().key);
-  const auto second = hn::LoadU(tag, &line[1]->front().key);
-  keys = hn::ConcatEven(tag, second, first);
-  values = hn::ConcatOdd(tag, second, first);
+  const hn::Half<CellTag> half_tag;
+  const auto load_both = [&](size_t first_word) HWY_ATTR {
+    const auto load_half = [&](const CellLine* half) HWY_ATTR {
+      return hn::Load(half_tag, reinterpret_cast<const uint32_t*>(half) + first_word);
+    };
+    return hn::Combine(tag, load_half(line[1]), load_half(line[0]));
+  };
+  keys = load_both(0);
+  values = load_both(kCellsPerLine);
 #else
-  hn::LoadInterleaved2(tag, &(**line)[offset].key, keys, values);
+  keys = hn::Load(tag, &(*line)->key_words[offset]);
+  values = hn::BitCast(tag, hn::Load(hn::RebindToFloat<CellTag>(), &(*line)->values[offset]));
 #endif
 }
 
-// Sets filter.cell_buckets and filter.positive_terms.
-HWY_NOINLINE inline void ScanLines(const Tile tile, TermScale scale, int bucket_bits,
+// Sets filter.cell_buckets and filter.positive_terms. Returns false if a line is corrupt.
+HWY_NOINLINE inline bool ScanLines(const Tile tile, TermScale scale, int bucket_bits,
                                    VisitFilter& filter) {
   const CellTag tag;
   const hn::RebindToFloat<CellTag> float_tag;
@@ -85,8 +92,13 @@ HWY_NOINLINE inline void ScanLines(const Tile tile, TermScale scale, int bucket_
   const float unit = model::ToFloat(scale.unit);
   const float zero_term = 0x1p23F * unit;
   const auto hash_shifts = hn::Set(tag, 32 - bucket_bits);
+  // The product with it does not depend on a key's checksum bits.
+  constexpr uint32_t kMultiplier = (kGoldenRatio64 >> (64 - CellLine::kKeyBits) | 1)
+                                   << CellLine::kChecksumBitsPerKey;
+  uint32_t syndromes = 0;
+  tile.PrefetchFirstBlocks();
   for (size_t first_line = 0; first_line < tile.line_count; first_line += kLinesPerBlock) {
-    tile.PrefetchLaterBlock(first_line);
+    syndromes |= tile.VerifyBlock(first_line);
 #pragma GCC unroll 8
     for (size_t cell = 0; cell < kCellsPerBlock; cell += kLaneCount) {
       const size_t line = first_line + cell / kCellsPerLine;
@@ -102,8 +114,8 @@ HWY_NOINLINE inline void ScanLines(const Tile tile, TermScale scale, int bucket_
       CellBits cell_mask = 0;
       std::memcpy(&cell_mask, tile.cell_masks + line, sizeof(cell_mask));
 
-      const auto buckets = hn::Shr(
-          hn::Mul(hn::Add(targets, key_offsets), hn::Set(tag, kGoldenRatio64 >> 32)), hash_shifts);
+      const auto buckets =
+          hn::Shr(hn::Mul(hn::Add(targets, key_offsets), hn::Set(tag, kMultiplier)), hash_shifts);
       hn::Store(buckets, tag, cell_buckets + cell);
       const auto terms = hn::Min(hn::MulAdd(hn::BitCast(float_tag, weights), activations,
                                             hn::Set(float_tag, zero_term + unit)),
@@ -117,6 +129,7 @@ HWY_NOINLINE inline void ScanLines(const Tile tile, TermScale scale, int bucket_
     cell_buckets += kCellsPerBlock;
   }
   filter.positive_terms.resize(terms_end - filter.positive_terms.data());
+  return syndromes == 0;
 }
 
 // Adds filter.positive_terms into filter.bounds, and returns their sum. A Bucket can hold every

@@ -7,13 +7,12 @@
 namespace neurocut::engine {
 
 uint64_t OldLines::GetCopyBytes() const {
-  return checksums_.size_bytes() + lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));
+  return lines_.size() * (sizeof(CellLine) + sizeof(LineIndex));
 }
 
 void OldLines::TouchMemory(size_t line_count) {
   lines_.Grow(line_count);
   std::fill_n(lines_.data(), line_count, CellLine{});
-  checksums_.Grow(line_count);
 }
 
 void OldLines::Clear() {
@@ -47,31 +46,26 @@ void OldLines::AppendLines(std::span<const CellDifference> records, const CellSt
     append_line(cell + kSquareSumField);
   }
   if (lines_.size() < indices.size()) lines_.Grow(indices.size() - lines_.size());
-  checksums_.Grow(lines_.size() - checksums_.size());
 }
 
 void OldLines::CopyLines(size_t begin, size_t end, const CellStore& store) {
-  constexpr size_t kPrefetchDistance = 32;
-  const CellLine* const originals = store.lines();
-  const LineIndex* const indices = indices_.data();
-  CellLine* const copies = lines_.data();
-  const LineChecksum* const checksums = store.cells.checksums();
-  LineVerifier verifier;
-  for (size_t next = begin; next < end + kPrefetchDistance; ++next) {
-    if (next < end) {
-      PrefetchLine(originals + indices[next]);
-      PrefetchLine(checksums + indices[next]);
-      is_saved_.Prefetch(indices[next]);
-    }
-    if (next < begin + kPrefetchDistance) continue;
-    const size_t position = next - kPrefetchDistance;
-    const LineIndex index = indices[position];
-    copies[position] = originals[index];
-    checksums_[position] = checksums[index];
-    verifier.AddLine(originals + index, checksums + index);
-    is_saved_.InsertWithParity(index, position);
-  }
-  store.RecordCheck(verifier.VerifyLines());
+  const CellLine* const originals = store.lines.data();
+  const LineIndex* const indices = indices_.data() + begin;
+  CellLine* const copies = lines_.data() + begin;
+  uint32_t syndromes = 0;
+  VisitWithPrefetch(
+      end - begin,
+      [&](size_t position) {
+        PrefetchLine(originals + indices[position]);
+        is_saved_.Prefetch(indices[position]);
+      },
+      [&](size_t position) {
+        const LineIndex index = indices[position];
+        syndromes |= originals[index].ComputeSyndrome(index);
+        copies[position] = originals[index];
+        is_saved_.InsertWithParity(index, begin + position);
+      });
+  store.RecordCheck(syndromes == 0);
 }
 
 }  // namespace neurocut::engine

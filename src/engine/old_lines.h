@@ -40,16 +40,13 @@ class OldLines {
   // Calls may run concurrently unless they share an aligned group of RankBitmap::kIdsPerWord lines.
   void CopyLines(size_t begin, size_t end, const CellStore& store);
 
-  // The rank of a line in is_saved(), without RankBitmap::kParityBit, is its position in copies()
-  // and checksums().
+  // The rank of a line in is_saved(), without RankBitmap::kParityBit, is its position in copies().
   const RankBitmap& is_saved() const { return is_saved_; }
   const CellLine* copies() const { return lines_.data(); }
-  const LineChecksum* checksums() const { return checksums_.data(); }
 
  private:
   RankBitmap is_saved_;  // The rank is the position in `lines_` and `indices_`.
   HugePageArray<CellLine> lines_;
-  HugePageArray<LineChecksum> checksums_;
   ScratchArray<LineIndex> indices_;
   size_t stale_count_ = 0;  // The leading elements of `indices_` that Clear left in `is_saved_`.
 };

@@ -33,7 +33,7 @@ Partition::Partition(const model::ModelSettings& settings, PartitionId id, uint3
       partition_count_(partition_count),
       store_(std::move(store)),
       bias_bounds_(settings, store_),
-      dirty_cells_(store_.cells.size()),
+      dirty_cells_(store_.cell_count()),
       newest_version_(settings.initial_version) {}
 
 Status Partition::CheckMemory() const {
@@ -72,8 +72,8 @@ void Partition::ReservePreparationMemory() {
   NEUROCUT_CHECK(steps_.empty());
   has_reserved_preparation_memory_ = true;
   while (old_lines_.size() < OldLines::kMaxStepCount) {
-    old_lines_.emplace_back(store_.cells.size())
-        .TouchMemory(std::min(kMaxLineCount, store_.cells.size() / kCellsPerReservedLine));
+    old_lines_.emplace_back(store_.cell_count())
+        .TouchMemory(std::min(kMaxLineCount, store_.cell_count() / kCellsPerReservedLine));
   }
 }
 
@@ -88,7 +88,7 @@ void Partition::PrepareDeltas(Version version, std::vector<std::string> deltas) 
   steps_.push_back(std::make_unique<ChangeSet>(newest_version_, version, std::move(deltas)));
   if (old_lines_.size() < OldLines::kMaxStepCount) {
     old_lines_.push_back(discarded_lines_ ? *std::exchange(discarded_lines_, std::nullopt)
-                                          : OldLines(store_.cells.size()));
+                                          : OldLines(store_.cell_count()));
   } else {
     std::ranges::rotate(old_lines_, old_lines_.begin() + 1);
   }
@@ -115,7 +115,7 @@ StatusOr<bool> Partition::ComputePreparationSlice(ThreadPool& threads) {
 }
 
 void Partition::ShrinkLines(OldLines& lines, uint64_t max_bytes) const {
-  if (lines.GetCopyBytes() > max_bytes) lines = OldLines(store_.cells.size());
+  if (lines.GetCopyBytes() > max_bytes) lines = OldLines(store_.cell_count());
 }
 
 uint64_t Partition::GetLineCopyBytes(size_t step_count) const {

@@ -45,7 +45,7 @@ std::vector<model::Digest> ComputeRangeDigests(const CellStore& store, ThreadPoo
   // Targets are looked up at random, and this array is a sixth the size of their cells.
   HugePageArray<model::NeuronId> neuron_ids(store.layer_offsets.back());
   for (LocalIndex neuron = 0; neuron < neuron_ids.size(); ++neuron) {
-    neuron_ids[neuron] = store.GetCell(store.GetNeuronCell(neuron)).key;
+    neuron_ids[neuron] = store.GetNeuronId(neuron);
   }
   std::vector<model::Digest> digests(store.range_count());
   threads.RunTasks(digests.size(), [&](size_t range_index, size_t) {
@@ -65,13 +65,18 @@ void AddOverwrittenHashes(const ParameterReader& reader, std::span<const CellDif
     AddRecordHashes<kNeuronFieldCount>(read_cell_bits, reader.store().connection_count,
                                        records.subspan(connection_count), range_hashes);
   };
+  const auto join_bits = [](uint32_t key, float value) {
+    return uint64_t{std::bit_cast<uint32_t>(value)} << 32 | key;
+  };
   if (reader.later_step_count() == 0) {
-    add_hashes([cells = reader.store().cells.data()](ParameterIndex index) {
-      return std::bit_cast<uint64_t>(cells[index]);
+    add_hashes([&, lines = reader.store().lines.data()](ParameterIndex index) {
+      const CellLine& line = lines[index / kCellsPerLine];
+      return join_bits(line.GetKey(index % kCellsPerLine), line.values[index % kCellsPerLine]);
     });
   } else {
-    add_hashes(
-        [&](ParameterIndex index) { return std::bit_cast<uint64_t>(reader.ReadCell(index)); });
+    add_hashes([&](ParameterIndex index) {
+      return join_bits(reader.store().GetStoredKey(index), reader.ReadValue(index));
+    });
   }
 }
 
@@ -87,6 +92,8 @@ RangeHasher::RangeHasher(const CellStore& store, size_t range_index,
 std::optional<model::Digest> RangeHasher::ComputeSlice(const ParameterReader& reader) {
   for (size_t count = 0; count < kBlocksPerSlice && next_index_ < end_index_; ++count) {
     const ParameterIndex end = next_index_ + std::min(kCellsPerBlock, end_index_ - next_index_);
+    // This covers the bits of a line that are in no key or value.
+    digest_ += reader.store().ComputeSyndromes(next_index_, end);
     if (reader.store().IsConnection(next_index_)) {
       HashConnectionBlock(reader, std::min(end, reader.store().connection_count));
     } else {
@@ -108,10 +115,11 @@ std::optional<model::Digest> RangeHasher::ComputeSlice(const ParameterReader& re
     if (word_index_ >= index.word_count()) {
       marked_index = end;
     } else {
-      index.VisitWordOffsets(word_index_, [&](model::NeuronId source, ParameterIndex first_index) {
-        marked_index = std::clamp(first_index, begin, end);
-        marks[marked_index - begin] = source;
-      });
+      index.VisitWordRanges(
+          word_index_, [&](model::NeuronId source, ParameterIndex first_index, ParameterIndex) {
+            marked_index = std::clamp(first_index, begin, end);
+            marks[marked_index - begin] = source;
+          });
     }
     if (marked_index == end) break;
   }
@@ -139,7 +147,7 @@ void RangeHasher::HashConnectionBlock(const ParameterReader& reader, ParameterIn
     });
   };
   if (neuron_ids_.empty()) {
-    find_targets([&](LocalIndex neuron) { return store.GetCell(store.GetNeuronCell(neuron)).key; });
+    find_targets([&](LocalIndex neuron) { return store.GetNeuronId(neuron); });
   } else {
     find_targets([ids = neuron_ids_](LocalIndex neuron) { return ids[neuron]; });
   }

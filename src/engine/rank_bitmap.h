@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <span>
@@ -18,13 +19,20 @@ class RankBitmap {
   static constexpr uint32_t kIdsPerWord = 32;
   static constexpr uint32_t kParityBit = 1U << 31;  // Of Word::rank; see InsertWithParity.
 
-  struct Word {
-    uint32_t bits;
-    uint32_t rank;  // Of the word's first member. An empty word is never written.
-  };
   struct Lookup {
     bool is_member;
     uint32_t rank;  // Meaningful only for a member.
+  };
+  struct Word {
+    // `id` must belong to this word.
+    Lookup Find(model::NeuronId id) const {
+      // Keeps the bits up to that of `id`, which becomes the sign.
+      const uint32_t lower_bits = bits << (~id % kIdsPerWord);
+      return {static_cast<int32_t>(lower_bits) < 0, rank + std::popcount(lower_bits) - 1};
+    }
+
+    uint32_t bits;
+    uint32_t rank;  // Of the word's first member. An empty word is never written.
   };
 
   // Every id that is passed to a method must be below `id_count`.
@@ -32,7 +40,7 @@ class RankBitmap {
 
   const Word* words() const { return words_.data(); }
   size_t word_count() const { return words_.size(); }
-  size_t size_bytes() const { return words_.GetMemoryBytes(); }
+  size_t size_bytes() const { return words_.size_bytes(); }
   std::string_view bytes() const { return ViewBytes(words_.span()); }
 
   // `id` must exceed every member.
@@ -56,12 +64,6 @@ class RankBitmap {
   }
   static uint32_t ComputeParity(Word word) { return std::popcount(word.bits ^ word.rank) & 1; }
 
-  // For a set that no longer changes; see CheckedArray.
-  void ComputeChecksums() { words_.ComputeChecksums(); }
-  void AddLineTo(LineVerifier& verifier, model::NeuronId id) const {
-    words_.AddLineTo(verifier, id / kIdsPerWord);
-  }
-
   // Empties the set, all of whose members must be in `members`.
   void Clear(std::span<const model::NeuronId> members) {
     for (const model::NeuronId id : members) words_[id / kIdsPerWord] = {};
@@ -69,26 +71,23 @@ class RankBitmap {
   }
 
   void Prefetch(model::NeuronId id) const { PrefetchLine(&words_[id / kIdsPerWord]); }
-  Lookup Find(model::NeuronId id) const {
-    const Word word = words_[id / kIdsPerWord];
-    // Keeps the bits up to that of `id`, which becomes the sign.
-    const uint32_t bits = word.bits << (~id % kIdsPerWord);
-    return {static_cast<int32_t>(bits) < 0, word.rank + std::popcount(bits) - 1};
-  }
+  Lookup Find(model::NeuronId id) const { return words_[id / kIdsPerWord].Find(id); }
 
-  // Calls visit(id, rank) for each member in the word, in ascending order.
-  template <typename Visitor>
-  void VisitWord(size_t word_index, Visitor visit) const {
-    for (Word word = words_[word_index]; word.bits != 0; word.bits &= word.bits - 1) {
-      visit(static_cast<model::NeuronId>(word_index * kIdsPerWord + std::countr_zero(word.bits)),
-            word.rank++);
+  // The first `word_count` words, with empty ones after the last, for a set that no longer changes.
+  CheckedArray<Word> CopyWords(size_t word_count) const {
+    CheckedArray<Word> words;
+    words.Grow(word_count);
+    for (size_t index = 0; index < std::min(word_count, words_.size()); ++index) {
+      words[index] = words_[index];
     }
+    words.ComputeChecksums();
+    return words;
   }
 
  private:
   static uint32_t GetMask(model::NeuronId id) { return uint32_t{1} << (id % kIdsPerWord); }
 
-  CheckedArray<Word> words_;
+  HugePageArray<Word> words_;
   uint32_t member_count_ = 0;
 };
 

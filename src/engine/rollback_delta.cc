@@ -33,9 +33,7 @@ RollbackDelta::RollbackDelta(const Partition& partition, uint64_t max_bytes)
 Status RollbackDelta::SetValues(std::span<const Change> changes) {
   RETURN_IF_ERROR(partition_.store().ValidateChanges(changes));
   const ParameterReader reader = partition_.OpenVersion(partition_.newest_version());
-  LineVerifier verifier;
-  for (const Change& change : changes) reader.store().cells.AddLineTo(verifier, change.index);
-  reader.store().RecordCheck(verifier.VerifyLines());
+  reader.store().VerifyCells(changes);
   for (const auto [index, value] : changes) {
     const uint64_t bit = uint64_t{1} << index % kCellsPerWord;
     is_set_[index / kCellsPerWord] |= bit;
@@ -100,9 +98,9 @@ bool RollbackDelta::EncodeSlice() {
 
 CellDifference RollbackDelta::EncodeConnection(const ParameterReader& reader, CellAddress cell) {
   const CellStore& store = reader.store();
-  const auto [target, weight] = reader.ReadCell(cell.index);
+  const float weight = reader.ReadValue(cell.index);
   const float new_weight = GetNewValue(cell.index, weight);
-  const model::NeuronId target_id = store.GetCell(store.GetNeuronCell(target)).key;
+  const model::NeuronId target_id = store.GetNeuronId(store.GetTarget(cell.index));
   digest_changes_[cell.index / kCellsPerRange] +=
       model::HashConnection(cell.source, target_id, new_weight) -
       model::HashConnection(cell.source, target_id, weight);
@@ -115,7 +113,7 @@ CellDifference RollbackDelta::EncodeNeuron(const ParameterReader& reader, LocalI
   std::array<float, kNeuronFieldCount> new_values;
   for (const NeuronField field : {kBiasField, kOutputWeightField, kSquareSumField}) {
     const ParameterIndex index = store.GetNeuronCell(neuron, field);
-    const Cell cell = reader.ReadCell(index);
+    const Cell cell = {store.GetNeuronId(neuron), reader.ReadValue(index)};
     old_values[field] = cell.value;
     new_values[field] = GetNewValue(index, cell.value);
     digest_changes_[index / kCellsPerRange] +=

@@ -84,14 +84,14 @@ Status ShardUpdater::Range::ComputeSlice() {
 [[gnu::flatten]] void ShardUpdater::Range::UpdateConnections(const ParameterReader reader,
                                                              std::span<const Gradient> gradients) {
   const CellStore& store = reader.store();
-  const Cell* const neuron_cells = store.cells.data() + store.GetNeuronCell(0);
   const model::LayerSettings* const first_layer = layers;
   Appender appender(differences, gradients.size());
   for (const auto [index, source, sum] : gradients) {
-    const auto [target, weight] = reader.ReadCell(index);
+    const LocalIndex target = store.GetTarget(index);
+    const float weight = reader.ReadValue(index);
     const model::LayerSettings& layer = first_layer[store.FindLayer(target)];
     const float new_weight = model::UpdateConnectionWeight(weight, sum, layer);
-    const model::NeuronId target_id = neuron_cells[size_t{target} * kNeuronFieldCount].key;
+    const model::NeuronId target_id = store.GetNeuronId(target);
     digest_changes[index / kCellsPerRange] += model::HashConnection(source, target_id, new_weight) -
                                               model::HashConnection(source, target_id, weight);
     const uint32_t difference = SubtractBits(new_weight, weight);
@@ -139,9 +139,10 @@ Status ShardUpdater::Range::UpdateNeurons(const ParameterReader reader,
     // The encoding of a delta does not depend on later changes of the rates.
     const model::LayerSettings& initial_layer = partition->settings().layers[layer_index];
     const ParameterIndex index = store.GetNeuronCell(neuron);
-    const Cell bias = reader.ReadCell(index + kBiasField);
-    const Cell weight = reader.ReadCell(index + kOutputWeightField);
-    const Cell square_sum = reader.ReadCell(index + kSquareSumField);
+    const model::NeuronId id = store.GetNeuronId(neuron);
+    const Cell bias = {id, reader.ReadValue(index + kBiasField)};
+    const Cell weight = {id, reader.ReadValue(index + kOutputWeightField)};
+    const Cell square_sum = {id, reader.ReadValue(index + kSquareSumField)};
     const model::AdagradParameter output = {weight.value, square_sum.value};
     const float new_bias =
         model::ApplyClippedSgd(bias.value, sums[kBiasField], layer.bias_rate, layer.clip,

@@ -62,14 +62,11 @@ class DirtyRun {
     const CellStore& store = reader.store();
     const ParameterIndex begin = cells().front().index;
     const ParameterIndex end = cells().back().index + 1;
-    LineVerifier verifier;
-    for (const Change& cell : cells_) store.cells.AddLineTo(verifier, cell.index);
-    if (!store.RecordCheck(verifier.VerifyLines() && reader.VerifyOldValues(begin, end))) {
+    if (!store.RecordCheck(store.VerifyCells(cells()) && reader.VerifyOldValues(begin, end))) {
       cells_.resize(0);
       return 0;
     }
-    const Cell* const stored_cells = store.cells.data();
-    for (Change& cell : cells_) cell.value = stored_cells[cell.index].value;
+    for (Change& cell : cells_) cell.value = store.GetValue(cell.index);
     uint64_t old_value_count = 0;
     reader.VisitOldValues(begin, end, [&](Change change) {
       const auto [bits, position] = words_[change.index / DirtyCells::kCellsPerWord - first_word_];

@@ -29,7 +29,7 @@ StatusOr<bool> StepWriter::ComputeSlice(ThreadPool& threads) {
   if (!is_merged_) {
     ASSIGN_OR_RETURN(is_merged_, merger_->ComputeSlice(threads));
     if (!is_merged_) return false;
-    step_.Reserve(merger_->CountCells(store_), store_.cells.size());
+    step_.Reserve(merger_->CountCells(store_), store_.cell_count());
     // A small step is merged and written in one slice.
     if (merger_->difference_count() > kRecordsPerSlice) return false;
   }
@@ -101,17 +101,17 @@ void StepWriter::StoreChunks(size_t min_change_count, ThreadPool& threads) {
                                 }) -
            chunk.new_values.begin();
   };
-  threads.RunTasks(chunks.size(), [&, cells = store_.cells.data()](size_t index, size_t) {
+  threads.RunTasks(chunks.size(), [&](size_t index, size_t) {
     const std::span changes =
         std::span(chunks[index].new_values).subspan(count_shared_changes(chunks[index]));
-    if (chunks.size() > 1) {
-      for (const Change& change : changes) {
-        PrefetchLine(cells + change.index);
-        PrefetchLine(store_.cells.checksums() + change.index / kCellsPerLine);
-      }
-    }
-#pragma GCC unroll 4
-    for (const Change& change : changes) store_.SetValue(change.index, change.value);
+    CellLine* const lines = store_.lines.data();
+    VisitWithPrefetch(
+        changes.size(),
+        [&](size_t position) { PrefetchLine(lines + changes[position].index / kCellsPerLine); },
+        [&](size_t position) {
+          const auto [cell, value] = changes[position];
+          lines[cell / kCellsPerLine].SetValue(cell % kCellsPerLine, value);
+        });
   });
   for (Chunk& chunk : chunks) {
     for (const Change& change : std::span(chunk.new_values).first(count_shared_changes(chunk))) {
@@ -125,19 +125,21 @@ void StepWriter::StoreChunks(size_t min_change_count, ThreadPool& threads) {
 
 // Sets chunk.old_values, chunk.new_values and chunk.is_valid.
 void StepWriter::ComputeValues(Chunk& chunk) const {
-  const Cell* const cells = store_.cells.data();
+  const auto get_value = [lines = store_.lines.data()](ParameterIndex index) {
+    return lines[index / kCellsPerLine].values[index % kCellsPerLine];
+  };
   chunk.new_values.resize(chunk.old_values.size());
   Change* old_value = chunk.old_values.data();
   Change* new_value = chunk.new_values.data();
   const auto record_value = [&](ParameterIndex index, float value) __attribute__((always_inline)) {
-    const float previous_value = cells[index].value;
+    const float previous_value = get_value(index);
     *old_value++ = {index, previous_value};
     *new_value = {index, value};
     new_value += SubtractBits(value, previous_value) != 0 ? 1 : 0;
   };
   const size_t connection_count = store_.CountConnections(chunk.records);
   for (const auto& [index, differences] : chunk.records.first(connection_count)) {
-    const float weight = AddBits(cells[index].value, differences[0]);
+    const float weight = AddBits(get_value(index), differences[0]);
     record_value(index, weight);
     if (!IsValidParameter(weight)) [[unlikely]] {
       chunk.is_valid = false;
@@ -154,10 +156,9 @@ void StepWriter::ComputeValues(Chunk& chunk) const {
       layer = &settings_.layers[layer_index];
     }
     const ParameterIndex index = first_neuron_cell + neuron * kNeuronFieldCount;
-    const Cell* const fields = cells + index;
-    const model::AdagradParameter output = {fields[kOutputWeightField].value,
-                                            fields[kSquareSumField].value};
-    const float bias = AddBits(fields[kBiasField].value, differences[kBiasField]);
+    const model::AdagradParameter output = {get_value(index + kOutputWeightField),
+                                            get_value(index + kSquareSumField)};
+    const float bias = AddBits(get_value(index + kBiasField), differences[kBiasField]);
     const float weight = AddBits(output.value, differences[kOutputWeightField]);
     const float square_sum =
         AddBits(PredictSquareSum(output, weight, *layer), differences[kSquareSumField]);

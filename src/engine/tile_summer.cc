@@ -31,17 +31,18 @@ template <typename Visitor>
 
 }  // namespace
 
-void TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
+bool TileSummer::SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
                          ScratchArray<Candidate>& candidates) {
   first_candidate_ = candidates.size();
   if (tile.is_dense()) {
-    SumAllVisits(tile, dense_sums_, candidate_indices_);
+    if (!SumAllVisits(tile, dense_sums_, candidate_indices_)) return false;
     AppendDenseCandidates(tile, candidates);
   } else {
-    FilterVisits(tile, filter_);
+    if (!FilterVisits(tile, filter_)) return false;
     SumSelectedVisits(tile, bias_activated);
     AppendSparseCandidates(tile, candidates);
   }
+  return true;
 }
 
 void TileSummer::AppendDenseCandidates(const Tile tile, ScratchArray<Candidate>& candidates) {
@@ -78,8 +79,8 @@ void TileSummer::TraceDenseTile(const Tile tile, uint32_t first_source,
     const ParameterIndex first_cell = tile.line_indices[line] * kCellsPerLine;
     const CellLine& cells = *tile.lines[line];
     VisitOffsets(tile.cell_masks[line], [&](uint32_t offset) {
-      const uint32_t position = positions[cells[offset].key + key_offset];
-      appender.AppendIf(position != kNoPosition, first_cell + offset, cells[offset].value, source,
+      const uint32_t position = positions[cells.GetKey(offset) + key_offset];
+      appender.AppendIf(position != kNoPosition, first_cell + offset, cells.values[offset], source,
                         first_source + source_position, position);
     });
   }

@@ -26,9 +26,10 @@ class TileSummer {
   static constexpr uint32_t kMaxKeyCount = 1U << 31;
 
   // Appends to `candidates`, by ascending row, the targets whose sum exceeds tile.sum_bound and
-  // that have a visit or are in `bias_activated`. It may append other targets too.
-  void SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
-               ScratchArray<Candidate>& candidates);
+  // that have a visit or are in `bias_activated`. It may append other targets too. Returns false
+  // instead if a line is corrupt.
+  [[nodiscard]] bool SumTile(const Tile& tile, std::span<const LocalIndex> bias_activated,
+                             ScratchArray<Candidate>& candidates);
 
   // Appends the visits to the candidates of the last call of SumTile, whose tile is `tile`. Their
   // target_position is that in `candidates`, and `first_source` is added to their source position.

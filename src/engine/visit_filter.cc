@@ -207,15 +207,16 @@ HWY_NOINLINE void RemoveFalsePositives(uint16_t bound, VisitFilter& filter) {
   filter.selected_visits.resize(count);
 }
 
-void FilterVisits(const Tile& tile, VisitFilter& filter) {
+bool FilterVisits(const Tile& tile, VisitFilter& filter) {
   if (tile.sum_bound < TermScale::kMinSumBound || tile.visit_count > UINT32_MAX / kMaxTerm) {
-    return ListAllVisits(tile, filter);
+    ListAllVisits(tile, filter);
+    return tile.VerifyAllLines();
   }
   const TermScale scale(tile.sum_bound);
   const int bucket_bits =
       std::clamp<int>(std::bit_width(tile.visit_count * 3 / 2), kMinBucketBits, kMaxBucketBits);
   const size_t bucket_count = size_t{1} << bucket_bits;
-  ScanLines(tile, scale, bucket_bits, filter);
+  if (!ScanLines(tile, scale, bucket_bits, filter)) return false;
   filter.bounds.clear();
   filter.bounds.resize(bucket_count + 1);  // BucketTable reads pairs.
   std::memset(filter.bounds.data(), 0, filter.bounds.size() * sizeof(uint16_t));
@@ -224,15 +225,16 @@ void FilterVisits(const Tile& tile, VisitFilter& filter) {
                                 : AddTerms<uint32_t>(filter);
   BucketSummary summary;
   if (!SummarizeBuckets({filter.bounds.data(), bucket_count}, scale.bound, term_sum, summary)) {
-    return ListAllVisits(tile, filter);
-  }
-  if (!summary.IsSelective()) {
+    ListAllVisits(tile, filter);
+  } else if (summary.IsSelective()) {
+    MatchVisits(summary, tile, filter);
+    ListMatchedVisits(tile, filter);
+    RemoveFalsePositives(scale.bound, filter);
+  } else {
     MatchVisits(BucketTable{filter.bounds.data(), scale.bound}, tile, filter);
-    return ListMatchedVisits(tile, filter);
+    ListMatchedVisits(tile, filter);
   }
-  MatchVisits(summary, tile, filter);
-  ListMatchedVisits(tile, filter);
-  RemoveFalsePositives(scale.bound, filter);
+  return true;
 }
 
 }  // namespace neurocut::engine::HWY_NAMESPACE
@@ -243,8 +245,8 @@ namespace neurocut::engine {
 
 HWY_EXPORT(FilterVisits);
 
-void FilterVisits(const Tile& tile, VisitFilter& filter) {
-  HWY_DYNAMIC_DISPATCH(FilterVisits)(tile, filter);
+bool FilterVisits(const Tile& tile, VisitFilter& filter) {
+  return HWY_DYNAMIC_DISPATCH(FilterVisits)(tile, filter);
 }
 
 }  // namespace neurocut::engine

@@ -8,6 +8,7 @@
 #include "engine/cell_store.h"
 #include "engine/layer_kernel.h"
 #include "engine/line_list.h"
+#include "engine/line_reader.h"
 #include "engine/scratch_array.h"
 
 namespace neurocut::engine {
@@ -16,13 +17,15 @@ namespace neurocut::engine {
 // mask. A visit is numbered line * kCellsPerLine + offset. Its key numbers its row and target:
 // (row - row_begin) * target_count + (target - target_begin).
 struct Tile {
-  static constexpr size_t kPrefetchDistance = size_t{24} * kLinesPerBlock;
+  static constexpr size_t kPrefetchDistance = size_t{12} * kLinesPerBlock;
 
   size_t key_count() const { return size_t{row_end - row_begin} * target_count; }
   // A dense tile has about as many visits as keys, or more, and is summed without the filter.
   bool is_dense() const { return key_count() <= 2 * line_count * kCellsPerLine; }
-  const Cell& GetCell(uint32_t visit) const {
-    return (*lines[visit / kCellsPerLine])[visit % kCellsPerLine];
+  // The result has the stored key.
+  Cell GetCell(uint32_t visit) const {
+    const CellLine& line = *lines[visit / kCellsPerLine];
+    return {line.GetKey(visit % kCellsPerLine), line.values[visit % kCellsPerLine]};
   }
   ParameterIndex GetIndex(uint32_t visit) const {
     return line_indices[visit / kCellsPerLine] * kCellsPerLine + visit % kCellsPerLine;
@@ -36,14 +39,30 @@ struct Tile {
   model::Fixed ComputeTerm(uint32_t visit) const {
     return model::ComputeTerm(GetCell(visit).value, sources[GetSourcePosition(visit)].value);
   }
-  // Call it before reading each block of lines. The CPU drops prefetches that come faster than
-  // memory delivers, so an earlier burst of them does not replace this.
-  [[gnu::always_inline]] void PrefetchLaterBlock(size_t first_line) const {
-    if (first_line + kPrefetchDistance >= line_count) return;
+  // A loop over the lines calls this once, and then VerifyBlock before it reads each block.
+  [[gnu::always_inline]] void PrefetchFirstBlocks() const {
+#pragma GCC unroll 4
+    for (size_t line = 0; line < std::min(kPrefetchDistance, line_count); ++line) {
+      PrefetchLine(lines[line]);
+    }
+  }
+  // Returns 0 if the block's lines are intact. It also prefetches a later block.
+  [[gnu::always_inline]] uint32_t VerifyBlock(size_t first_line) const {
+    if (first_line + kPrefetchDistance < line_count) {
+#pragma GCC unroll 4
+      for (size_t line = 0; line < kLinesPerBlock; ++line) {
+        PrefetchLine(lines[first_line + kPrefetchDistance + line]);
+      }
+    }
+    uint32_t syndromes = 0;
 #pragma GCC unroll 4
     for (size_t line = 0; line < kLinesPerBlock; ++line) {
-      PrefetchLine(lines[first_line + kPrefetchDistance + line]);
+      syndromes |= lines[first_line + line]->ComputeSyndrome(line_indices[first_line + line]);
     }
+    return syndromes;
+  }
+  [[nodiscard]] bool VerifyAllLines() const {
+    return VerifyLines({line_indices, line_count}, lines);
   }
 
   uint32_t row_begin;
@@ -56,7 +75,7 @@ struct Tile {
 
   // These two are indexed by source position.
   const Activation* sources;
-  const uint32_t* key_offsets;  // A visit's key less its target, modulo 2^32.
+  const uint32_t* key_offsets;  // A visit's key less its stored key, modulo 2^32.
 
   size_t line_count;  // The length of the arrays below, and a multiple of kLinesPerBlock.
   const CellLine* const* lines;
@@ -77,7 +96,7 @@ struct VisitFilter {
 };
 
 // Selects every visit to a target whose sum in that row exceeds tile.sum_bound, and all or none of
-// the visits to any other target.
-void FilterVisits(const Tile& tile, VisitFilter& filter);
+// the visits to any other target. Returns false instead if a line is corrupt.
+[[nodiscard]] bool FilterVisits(const Tile& tile, VisitFilter& filter);
 
 }  // namespace neurocut::engine

@@ -30,7 +30,7 @@ void ExportSource::HandleLease(const wire::ExportLease& lease) {
     if (StateHandle state = replica_.FindCommitted(lease.state())) {
       leases_.emplace(
           lease.export_id(),
-          Lease{.undo_table = engine::UndoTable(replica_.partition().store().cells.size()),
+          Lease{.undo_table = engine::UndoTable(replica_.partition().store().cell_count()),
                 .merged_state = std::move(state),
                 .expiry_time = expiry_time});
     }
@@ -73,7 +73,7 @@ void ExportSource::SaveOverwrittenValues(const engine::Partition& partition,
   if (!changes.ok() || !partition.store().ValidateChanges(*changes).ok()) return;
   std::vector<engine::Change> old_values;
   for (const auto [index, value] : *changes) {
-    const float old_value = partition.store().cells[index].value;
+    const float old_value = partition.store().GetValue(index);
     if (std::bit_cast<uint32_t>(old_value) != std::bit_cast<uint32_t>(value)) {
       old_values.push_back({index, old_value});
     }
@@ -89,7 +89,7 @@ bool ExportSource::SaveTrainedValues(const engine::Partition& partition,
   };
   std::vector<engine::Change> old_values;
   for (const engine::CellAddress cell : scanner.ScanSlice(get_word)) {
-    old_values.push_back({cell.index, partition.store().cells[cell.index].value});
+    old_values.push_back({cell.index, partition.store().GetValue(cell.index)});
   }
   SaveValues(old_values);
   return scanner.is_complete();

@@ -28,17 +28,19 @@ CellStore MakeRandomStore(const model::ModelSettings& settings, size_t max_index
     for (model::NeuronId id = settings.layers[layer].begin; id < settings.layers[layer].end; ++id) {
       const double density = 1.0 / (1U << random.DrawBelow(10));
       for (LocalIndex target = store.layer_offsets[layer + 1]; target < target_end; ++target) {
-        if (random.DrawBool(density)) store.cells.Append({target, 0});
+        if (!random.DrawBool(density)) continue;
+        store.AppendCells(1);
+        store.InitializeConnection(store.cell_count() - 1, target, 0);
       }
-      if (store.cells.size() == offsets.back()) continue;
+      if (store.cell_count() == offsets.back()) continue;
       sources.Append(id);
-      offsets.push_back(store.cells.size());
+      offsets.push_back(store.cell_count());
     }
   }
-  store.cells.ComputeChecksums();
-  store.connection_count = store.cells.size();
-  store.sources = SourceIndex(std::move(sources), offsets, max_index_bytes);
   ThreadPool threads(1);
+  store.ComputeChecksums(threads);
+  store.connection_count = store.cell_count();
+  store.sources = SourceIndex(sources, offsets, max_index_bytes);
   store.layers = LayerIndex(settings, store, max_index_bytes, threads);
   return store;
 }
@@ -55,7 +57,7 @@ void CheckRanges(const model::ModelSettings& settings, const CellStore& store, u
     ASSERT_TRUE(store.sources.FindRanges({&begin, 1}, &size));
     std::vector<ParameterIndex> expected;
     for (ParameterIndex index = begin; index < begin + size; ++index) {
-      if (store.FindLayer(store.GetCell(index).key) == layer) expected.push_back(index);
+      if (store.FindLayer(store.GetTarget(index)) == layer) expected.push_back(index);
     }
     ASSERT_EQ(ranges.sizes[position], expected.size()) << sources[position].neuron;
     ASSERT_EQ(ranges.CountCells(position, position + 1), expected.size());

@@ -7,14 +7,14 @@
 #include <vector>
 
 #include "base/random.h"
-#include "engine/checked_array.h"
+#include "engine/checksum.h"
 
 namespace neurocut::engine {
 namespace {
 
-// Returns the syndrome of each one-bit error in `Data` or its checksum: the exclusive or of the
-// stored and the recomputed checksum. For a linear checksum, which this verifies on random data,
-// the syndrome of any error is the exclusive or of those of its bits, and 0 means a miss.
+// Returns the syndrome of each one-bit error in `Data`: the change of its checksum. For a linear
+// checksum, which this verifies on random data, the syndrome of any error is the exclusive or of
+// those of its bits, and 0 means a miss.
 template <typename Data, typename Checksum>
 std::vector<uint32_t> ListSyndromes(Checksum (*compute_checksum)(Data)) {
   using Bytes = std::array<uint8_t, sizeof(Data)>;
@@ -34,9 +34,6 @@ std::vector<uint32_t> ListSyndromes(Checksum (*compute_checksum)(Data)) {
       expected_checksum ^= syndromes[bit_index];
     }
     EXPECT_EQ(compute_checksum(std::bit_cast<Data>(bytes)), expected_checksum);
-  }
-  for (size_t bit_index = 0; bit_index < 8 * sizeof(Checksum); ++bit_index) {
-    syndromes.push_back(1U << bit_index);
   }
   return syndromes;
 }
@@ -68,7 +65,7 @@ bool DetectsThreeBitErrors(const std::vector<uint32_t>& syndromes) {
 TEST(ChecksumDistanceTest, LineChecksumDetectsEveryErrorOfUpToFiveBits) {
   using Line = std::array<uint8_t, kCacheLineBytes>;
   const std::vector<uint32_t> syndromes =
-      ListSyndromes(+[](Line line) { return ComputeLineChecksum(line.data()); });
+      ListSyndromes(+[](Line line) { return ComputeLineSyndrome(line.data(), /*seed=*/0); });
   EXPECT_TRUE(DetectsThreeBitErrors(syndromes));
   // A missed error of four bits would be two errors of two bits with one syndrome.
   const std::vector<uint32_t> combined = CombineSyndromes(syndromes, /*max_bit_count=*/2);
@@ -79,13 +76,18 @@ TEST(ChecksumDistanceTest, LineChecksumDetectsEveryErrorOfUpToFiveBits) {
 }
 
 TEST(ChecksumDistanceTest, WordChecksumDetectsEveryErrorOfUpToThreeBits) {
-  EXPECT_TRUE(DetectsThreeBitErrors(ListSyndromes(ComputeWordChecksum)));
+  std::vector<uint32_t> syndromes = ListSyndromes(ComputeWordChecksum);
+  // The errors in the stored checksum.
+  for (size_t bit_index = 0; bit_index < 8 * sizeof(WordChecksum); ++bit_index) {
+    syndromes.push_back(1U << bit_index);
+  }
+  EXPECT_TRUE(DetectsThreeBitErrors(syndromes));
 }
 
 TEST(ChecksumDistanceTest, HalfOfTheLineChecksumMissesErrorsOfThreeBits) {
   using Line = std::array<uint8_t, kCacheLineBytes>;
   EXPECT_FALSE(DetectsThreeBitErrors(ListSyndromes(
-      +[](Line line) { return static_cast<uint16_t>(ComputeLineChecksum(line.data())); })));
+      +[](Line line) { return static_cast<uint16_t>(ComputeLineSyndrome(line.data(), 0)); })));
 }
 
 }  // namespace

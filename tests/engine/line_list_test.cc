@@ -15,7 +15,7 @@ namespace {
 
 // Lists the lines of random ranges, and checks the cells that their addresses and masks select.
 void CheckLines(const CellStore& store, uint32_t range_count, uint32_t max_size) {
-  using Visits = std::multiset<std::pair<uint32_t, const Cell*>>;
+  using Visits = std::multiset<std::pair<uint32_t, const float*>>;
   Random random(range_count);
   CellRanges ranges;
   ranges.begins.resize(range_count + kMaxLaneCount);
@@ -24,11 +24,11 @@ void CheckLines(const CellStore& store, uint32_t range_count, uint32_t max_size)
   ranges.size_sums[0] = 0;
   Visits expected_visits;
   for (uint32_t position = 0; position < range_count; ++position) {
-    ranges.begins[position] = random.DrawBelow(store.cells.size() - max_size);
+    ranges.begins[position] = random.DrawBelow(store.cell_count() - max_size);
     ranges.sizes[position] = random.DrawBelow(max_size + 1);
     ranges.size_sums[position + 1] = ranges.size_sums[position] + ranges.sizes[position];
     for (uint32_t offset = 0; offset < ranges.sizes[position]; ++offset) {
-      expected_visits.emplace(position, &store.cells[ranges.begins[position] + offset]);
+      expected_visits.emplace(position, &store.GetValue(ranges.begins[position] + offset));
     }
   }
 
@@ -40,12 +40,13 @@ void CheckLines(const CellStore& store, uint32_t range_count, uint32_t max_size)
        {std::pair{0U, range_count / 3}, {range_count / 3, range_count}}) {
     ListLines(ranges, begin, end, lines, buffer);
     ASSERT_EQ(lines.size() % kLinesPerBlock, 0);
-    ASSERT_TRUE(CellLineReader({store, {}}, {}).FindLines(lines.indices, fetched_lines));
+    ASSERT_TRUE(CellLineReader({store, {}}, {}).ReadLines(lines.indices, fetched_lines));
     ASSERT_EQ(fetched_lines.addresses.size(), lines.size());
     for (size_t line = 0; line < lines.size(); ++line) {
       for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
         if ((lines.cell_masks[line] >> offset & 1) == 0) continue;
-        visits.emplace(lines.source_positions[line], &(*fetched_lines.addresses[line])[offset]);
+        visits.emplace(lines.source_positions[line],
+                       &fetched_lines.addresses[line]->values[offset]);
       }
     }
   }
@@ -55,8 +56,9 @@ void CheckLines(const CellStore& store, uint32_t range_count, uint32_t max_size)
 TEST(LineListTest, CoversEachCellOfEachRangeOnceOnEveryInstructionSet) {
   const absl::Cleanup restore_targets = [] { hwy::SetSupportedTargetsForTest(0); };
   CellStore store;
-  store.cells.Grow(10'000);
-  store.cells.ComputeChecksums();
+  store.AppendCells(10'000);
+  ThreadPool threads(1);
+  store.ComputeChecksums(threads);
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     for (const uint32_t range_count : {0, 1, 16, 50}) {

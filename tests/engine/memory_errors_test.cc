@@ -29,10 +29,10 @@ std::multimap<std::string, std::string_view> ListArrays(const Partition& partiti
                                                         Version version) {
   const CellStore& store = partition.store();
   std::multimap<std::string, std::string_view> arrays = {
-      {"cells", ViewBytes(store.cells.span())},
+      {"cells", ViewBytes(store.lines.span())},
       {"inputs", store.inputs.bytes()},
       {"layer_offsets", ViewBytes(store.layer_offsets)},
-      {"destinations", ViewBytes(store.destinations.span())}};
+      {"destinations", store.destinations.bytes()}};
   for (const auto bytes : store.sources.ListArrays()) arrays.emplace("sources", bytes);
   for (const auto bytes : store.layers.ListArrays()) arrays.emplace("layers", bytes);
   for (const auto bytes : partition.bias_bounds().ListArrays()) arrays.emplace("bounds", bytes);
@@ -87,22 +87,28 @@ TEST(MemoryErrorsTest, StageFailsOrGivesTheIntactReply) {
   for (const auto& [name, count] : failure_counts) EXPECT_GT(count, 0) << name;
 }
 
-TEST(MemoryErrorsTest, EachBitOfALineChangesItsChecksumByTheComputedDifference) {
+TEST(MemoryErrorsTest, SetValueKeepsTheKeysAndTheSyndromeOfAnIntactOrCorruptLine) {
   Random random(1);
-  std::array<uint64_t, kCellsPerLine> line{};
-  for (uint64_t& word : line) word = random.DrawBelow(UINT64_MAX);
-  for (size_t bit_index = 0; bit_index < 8 * sizeof(line); ++bit_index) {
-    const uint64_t mask = uint64_t{1} << bit_index % 64;
-    const LineChecksum previous_checksum = ComputeLineChecksum(line.data());
-    line[bit_index / 64] ^= mask;
-    const LineChecksum change = ComputeChecksumChange(bit_index / 64, mask);
-    EXPECT_NE(change, 0);
-    EXPECT_EQ(ComputeLineChecksum(line.data()), previous_checksum ^ change);
+  for (LineIndex index = 0; index < 10'000; ++index) {
+    const auto draw_bits = [&] { return static_cast<uint32_t>(random.DrawBelow(1ULL << 32)); };
+    CellLine line;
+    std::ranges::generate(line.key_words, draw_bits);
+    std::ranges::generate(line.values, [&] { return random.DrawFraction(); });
+    const CellLine original = line;
+    const bool is_intact = index % 2 == 0;
+    if (is_intact) line.SetChecksum(index);
+    const uint32_t syndrome = line.ComputeSyndrome(index);
+    ASSERT_EQ(syndrome == 0, is_intact);
+    line.SetValue(random.DrawBelow(kCellsPerLine), std::bit_cast<float>(draw_bits()));
+    ASSERT_EQ(line.ComputeSyndrome(index), syndrome);
+    for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
+      ASSERT_EQ(line.GetKey(offset), original.GetKey(offset));
+    }
   }
 }
 
 TEST(MemoryErrorsTest, CompactSourceIndexFailsOrGivesTheIntactRanges) {
-  // The index is keyed by id, and then by rank. Its later blocks are wide.
+  // The index is keyed by id, and then by rank. Its later lines are wide.
   for (const uint32_t ids_per_source : {1U, 10U}) {
     constexpr uint32_t kSourceCount = 100;
     RankBitmap sources(uint64_t{kSourceCount} * ids_per_source);
@@ -111,9 +117,9 @@ TEST(MemoryErrorsTest, CompactSourceIndexFailsOrGivesTheIntactRanges) {
     std::vector<uint32_t> offsets = {0};
     for (uint32_t rank = 0; rank < kSourceCount; ++rank) {
       sources.Append(ids.emplace_back(rank * ids_per_source));
-      offsets.push_back(offsets.back() + expected_sizes.emplace_back(1 + rank / 5));
+      offsets.push_back(offsets.back() + expected_sizes.emplace_back(1 + 3 * rank));
     }
-    const SourceIndex index(std::move(sources), offsets, /*max_flat_bytes=*/0);
+    const SourceIndex index(sources, offsets);
     offsets.pop_back();
     for (const std::string_view bytes : index.ListArrays()) {
       FlipBitInEachByte(bytes, [&] {
@@ -146,7 +152,7 @@ TEST(MemoryErrorsTest, SearchForALayerBoundaryFailsOrGivesTheIntactRanges) {
       return std::vector(ranges.size_sums.begin(), ranges.size_sums.end());
     };
     const std::vector expected = find_size_sums();
-    FlipBitInEachByte(ViewBytes(store.cells.span()), [&] {
+    FlipBitInEachByte(ViewBytes(store.lines.span()), [&] {
       store.has_failed_check = false;
       if (find_size_sums() == expected) return;
       EXPECT_TRUE(store.is_corrupt());
@@ -161,7 +167,7 @@ void ExpectDetectionOrIntactResult(const CellStore& store,
                                    absl::FunctionRef<std::string()> compute_result) {
   const std::string expected = compute_result();
   ASSERT_FALSE(store.is_corrupt());
-  FlipBitInEachByte(ViewBytes(store.cells.span()), [&] {
+  FlipBitInEachByte(ViewBytes(store.lines.span()), [&] {
     const bool is_intact = compute_result() == expected;
     EXPECT_TRUE(std::exchange(store.has_failed_check, false) || is_intact);
   });
@@ -254,11 +260,11 @@ TEST(MemoryErrorsTest, StepDetectsACorruptCellAndLeavesItDetectable) {
   EngineCluster cluster(*network, {});
   Partition& partition = cluster.GetPartition(0, 0);
   const std::vector<std::string> deltas = EncodeDeltas(partition, std::array{Change{0, 0.5F}});
-  const_cast<CellStore&>(partition.store()).cells[0].value *= -1;
+  const_cast<float&>(partition.store().GetValue(0)) *= -1;
   ASSERT_TRUE(partition.ApplyDeltas(Version(cluster.version().value() + 1), deltas).ok());
   EXPECT_TRUE(partition.is_corrupt());
   FetchedLines lines;
-  EXPECT_FALSE(partition.OpenLines(partition.newest_version()).FindLines(std::array{0U}, lines));
+  EXPECT_FALSE(partition.OpenLines(partition.newest_version()).ReadLines(std::array{0U}, lines));
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ class PartitionTest : public testing::Test {
   std::vector<Change> MakeRandomChanges(size_t count) {
     std::map<ParameterIndex, float> values;
     for (size_t draw = 0; draw < count; ++draw) {
-      values[random_.DrawBelow(partition_->store().cells.size())] = random_.DrawFraction();
+      values[random_.DrawBelow(partition_->store().cell_count())] = random_.DrawFraction();
     }
     std::vector<Change> changes;
     for (const auto& [index, value] : values) {
@@ -68,13 +68,13 @@ class PartitionTest : public testing::Test {
   }
 
   std::vector<float> ReadValuesByLine(Version version) {
-    std::vector<float> values(partition_->store().cells.size());
+    std::vector<float> values(partition_->store().cell_count());
     std::vector<LineIndex> indices((values.size() + kCellsPerLine - 1) / kCellsPerLine);
     std::iota(indices.begin(), indices.end(), 0);
     FetchedLines lines;
-    EXPECT_TRUE(partition_->OpenLines(version).FindLines(indices, lines));
+    EXPECT_TRUE(partition_->OpenLines(version).ReadLines(indices, lines));
     for (size_t index = 0; index < values.size(); ++index) {
-      values[index] = (*lines.addresses[index / kCellsPerLine])[index % kCellsPerLine].value;
+      values[index] = lines.addresses[index / kCellsPerLine]->values[index % kCellsPerLine];
     }
     return values;
   }
@@ -95,10 +95,12 @@ class PartitionTest : public testing::Test {
 };
 
 TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
-  const HugePageArray<Cell>& cells = partition_->store().cells;
+  const CellStore& store = partition_->store();
   std::map<Version, std::vector<Cell>> expected_cells;
   for (const size_t count : {3000, 0, 1, 40'000, 200}) {
-    expected_cells[partition_->newest_version()].assign(cells.span().begin(), cells.span().end());
+    for (ParameterIndex index = 0; index < store.cell_count(); ++index) {
+      expected_cells[partition_->newest_version()].push_back(store.GetCell(index));
+    }
     const Version version(partition_->newest_version().value() + 3);
     const std::vector<std::string> deltas = EncodeDeltas(*partition_, MakeRandomChanges(count));
     ASSERT_TRUE(partition_->ApplyDeltas(version, deltas).ok());
@@ -107,7 +109,7 @@ TEST_F(PartitionTest, ReadsEveryRetainedVersion) {
   for (const auto& [version, expected] : expected_cells) {
     const ParameterReader reader = partition_->OpenVersion(version);
     const std::vector<float> line_values = ReadValuesByLine(version);
-    for (ParameterIndex index = 0; index < cells.size(); ++index) {
+    for (ParameterIndex index = 0; index < store.cell_count(); ++index) {
       ASSERT_EQ(reader.ReadValue(index), expected[index].value);
       ASSERT_EQ(line_values[index], expected[index].value);
     }
@@ -118,7 +120,7 @@ TEST_F(PartitionTest, PreparedChangesAreInvisibleAfterEachSliceAndCanBeDiscarded
   ApplyRandomChanges(Version(1), 1000);
   const auto read_values = [&](Version version) {
     const ParameterReader reader = partition_->OpenVersion(version);
-    std::vector<float> values(reader.store().cells.size());
+    std::vector<float> values(reader.store().cell_count());
     for (size_t index = 0; index < values.size(); ++index) values[index] = reader.ReadValue(index);
     EXPECT_EQ(ReadValuesByLine(version), values);
     return values;
@@ -178,7 +180,7 @@ TEST_F(PartitionTest, RefusesOutOfRangeChangesWithoutApplyingAny) {
   const CellStore& store = partition_->store();
   const model::Digest digest = partition_->ComputeDigest(threads_);
   for (const Change invalid :
-       {Change{static_cast<ParameterIndex>(store.cells.size()), 0}, Change{1, std::nanf("")},
+       {Change{static_cast<ParameterIndex>(store.cell_count()), 0}, Change{1, std::nanf("")},
         Change{0, 3}, Change{1, -2 * model::kMaxParameter},
         Change{store.GetNeuronCell(0, kOutputWeightField), 1e9},
         Change{store.GetNeuronCell(0, kSquareSumField), -1}}) {
@@ -331,7 +333,7 @@ TEST_F(PartitionTest, RefusesDamagedChunksWithoutRestoringAnyCell) {
   const model::Digest digest = partition_->ComputeDigest(threads_);
   for (const std::string& chunk :
        {std::string(), encode_chunk(2, 0, 1), encode_chunk(1, 0, 1).substr(0, 9),
-        encode_chunk(1, partition_->store().cells.size() - 1, 1),
+        encode_chunk(1, partition_->store().cell_count() - 1, 1),
         encode_chunk(1, std::numeric_limits<uint64_t>::max(), 1),
         encode_chunk(1, 0, std::numeric_limits<float>::infinity())}) {
     EXPECT_EQ(partition_->RestoreStateChunk(chunk).code(), StatusCode::kDataLoss);

@@ -166,7 +166,7 @@ TEST_F(ChainPassTest, RefusesMalformedGradients) {
   EXPECT_FALSE(update(store.GetNeuronCell(2, kBiasField), 5).ok());
   EXPECT_FALSE(update(store.GetNeuronCell(0, kBiasField)).ok());
   EXPECT_FALSE(update(store.GetNeuronCell(2, kSquareSumField)).ok());
-  EXPECT_FALSE(update(store.cells.size()).ok());
+  EXPECT_FALSE(update(store.cell_count()).ok());
 }
 
 TEST(PassTest, StopsABatchBeforeVisitingTheConnectionsOverTheLimit) {

@@ -53,7 +53,7 @@ TEST(RangeDigestsTest, EveryFlippedBitOfACellChangesTheDigest) {
                                .value();
     const std::vector<model::Digest> expected = ComputeRangeDigests(partition->store(), threads);
     ASSERT_EQ(ScrubRanges(*partition, partition->newest_version()), expected);
-    const std::string_view bytes = ViewBytes(partition->store().cells.span());
+    const std::string_view bytes = ViewBytes(partition->store().lines.span());
     for (size_t bit_index = 0; bit_index < 8 * bytes.size(); ++bit_index) {
       FlipBit(bytes, bit_index);
       ASSERT_NE(ScrubRanges(*partition, partition->newest_version()), expected) << bit_index;
@@ -80,9 +80,7 @@ TEST(RangeDigestsTest, FindsAFlippedBitInEachIndexBlock) {
     EXPECT_TRUE(CheckIndices(store).ok());
     byte_count += block.size();
   }
-  byte_count += store.cell_count() * sizeof(Cell);
-  const size_t max_line_count = byte_count / kCacheLineBytes + store.ListIndexBlocks().size() + 1;
-  EXPECT_GE(byte_count + max_line_count * sizeof(LineChecksum), store.GetMemoryBytes());
+  EXPECT_GE(byte_count + store.lines.size_bytes(), store.GetMemoryBytes());
 }
 
 TEST(RangeDigestsTest, SkipsLongRunsOfNeuronsWithoutConnections) {
@@ -164,13 +162,14 @@ TEST_F(TwoRangeTest, ScrubsOneVersionWhileStepsCommit) {
 }
 
 TEST_F(TwoRangeTest, OverwrittenHashesNameTheRangeOfADifferingKeyOrValue) {
-  for (const size_t bit_index : {0, 32}) {
+  for (const size_t first_bit : {size_t{0}, 8 * offsetof(CellLine, values)}) {
     if (partition_->is_corrupt()) partition_ = LoadPartition();  // It computes no further delta.
     const CellStore& store = partition_->store();
     const ParameterIndex index = store.GetNeuronCell(0, kOutputWeightField);
     ShardUpdater updater(*partition_);
     UpdateShard(updater);
-    FlipBit(ViewBytes(store.cells.span().subspan(index)), bit_index);
+    FlipBit(ViewBytes(store.lines.span().subspan(index / kCellsPerLine)),
+            first_bit + 32 * (index % kCellsPerLine));
     ASSERT_TRUE(
         partition_->ApplyDeltas(partition_->newest_version().GetNext(), {updater.TakeDelta()})
             .ok());

@@ -30,7 +30,7 @@ class SnapshottedPartition {
                                            chunk.next_cursor);
       }
     }
-    snapshot_cells_ = ViewBytes(partition_->store().cells.span());
+    snapshot_cells_ = ViewBytes(partition_->store().lines.span());
   }
 
   void ApplyRandomChanges() {
@@ -63,7 +63,7 @@ class SnapshottedPartition {
     std::ranges::transform(digests, delta.digest_changes(), digests.begin(), std::plus());
     RETURN_IF_ERROR(
         partition_->ApplyDeltas(partition_->newest_version().GetNext(), {delta.TakeDelta()}));
-    EXPECT_TRUE(ViewBytes(partition_->store().cells.span()) == snapshot_cells_);
+    EXPECT_TRUE(ViewBytes(partition_->store().lines.span()) == snapshot_cells_);
     EXPECT_EQ(ComputeRangeDigests(partition_->store(), threads_), digests);
     EXPECT_TRUE(std::ranges::equal(partition_->overwritten_hashes(), delta.overwritten_hashes()));
     return OkStatus();

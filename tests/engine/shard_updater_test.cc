@@ -57,8 +57,8 @@ class ShardUpdaterTest : public testing::Test {
     const std::string delta = updater.TakeDelta();
     EXPECT_EQ(partition_->ApplyDeltas(partition_->newest_version().GetNext(), {delta}), OkStatus());
     std::vector<float> values;
-    for (const Cell cell : store.cells.span().subspan(store.connection_count)) {
-      values.push_back(cell.value);
+    for (ParameterIndex index = store.connection_count; index < store.cell_count(); ++index) {
+      values.push_back(store.GetValue(index));
     }
     EXPECT_EQ(values, expected);
     EXPECT_EQ(partition_->ComputeDigest(threads), expected_digest);

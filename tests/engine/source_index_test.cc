@@ -13,7 +13,7 @@ namespace neurocut::engine {
 namespace {
 
 // Checks an index in which id i has sizes[i] cells.
-void ExpectRanges(const std::vector<uint32_t>& sizes, size_t max_flat_bytes = 0) {
+void ExpectRanges(const std::vector<uint32_t>& sizes, size_t max_unranked_bytes = 0) {
   RankBitmap sources(sizes.size());
   std::vector<uint32_t> offsets = {0};
   std::vector<std::array<uint32_t, 3>> expected;
@@ -23,7 +23,7 @@ void ExpectRanges(const std::vector<uint32_t>& sizes, size_t max_flat_bytes = 0)
     expected.push_back({id, offsets.back(), offsets.back() + sizes[id]});
     offsets.push_back(offsets.back() + sizes[id]);
   }
-  const SourceIndex index(std::move(sources), offsets, max_flat_bytes);
+  const SourceIndex index(sources, offsets, max_unranked_bytes);
 
   std::vector<uint32_t> begins(sizes.size());
   std::iota(begins.begin(), begins.end(), 0);
@@ -48,7 +48,7 @@ TEST(SourceIndexTest, FindsTheRangesOfRareAndFrequentSourcesOnEveryInstructionSe
   for (int round = 0; round < 1000 && !HasFailure(); ++round) {
     hwy::SetSupportedTargetsForTest(targets[round % targets.size()]);
     const uint32_t ids_per_source = 1 + random.DrawBelow(12);
-    const uint32_t max_size = 1U << random.DrawBelow(9);
+    const uint32_t max_size = 1U << random.DrawBelow(11);
     std::vector<uint32_t> sizes(1 + random.DrawBelow(1000));
     for (uint32_t& size : sizes) {
       if (random.DrawBelow(ids_per_source) == 0) size = 1 + random.DrawBelow(max_size);

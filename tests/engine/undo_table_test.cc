@@ -47,7 +47,7 @@ TEST(UndoTableTest, ChunksStayEqualWhileStepsArePreparedMergedAndDropped) {
     const auto partition =
         Partition::Load(*network, PartitionId(0), MakeUniformAssignment(*network, 1), threads)
             .value();
-    const size_t cell_count = partition->store().cells.size();
+    const size_t cell_count = partition->store().cell_count();
     UndoTable table(cell_count);
     Version merged_version = partition->newest_version();
     const std::string expected = ReadAllChunks(*partition, merged_version, table);

@@ -32,7 +32,7 @@ class RandomTile {
       addresses_.push_back(&lines_[line]);
       cell_masks_[line] = 1 + random() % kFullLineMask;
       for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
-        lines_[line][offset] = {offset, model::kMaxSquareSum};
+        SetCell(line * kCellsPerLine + offset, offset, model::kMaxSquareSum);
         if (IsInMask(line, offset)) row_visits[row].push_back(line * kCellsPerLine + offset);
       }
     }
@@ -47,7 +47,7 @@ class RandomTile {
             threshold * kSumFactors[random() % kSumFactors.size()] / static_cast<float>(term_count);
         for (size_t index = 0; index < term_count; ++index, visits.pop_back()) {
           const uint32_t line = visits.back() / kCellsPerLine;
-          lines_[line][visits.back() % kCellsPerLine] = {target, term / sources_[line].value};
+          SetCell(visits.back(), target, term / sources_[line].value);
         }
       }
     }
@@ -58,6 +58,7 @@ class RandomTile {
              .key_offsets = key_offsets_.data(),
              .line_count = line_count,
              .lines = addresses_.data(),
+             .line_indices = source_positions_.data(),
              .cell_masks = cell_masks_.data(),
              .source_positions = source_positions_.data()};
   }
@@ -69,7 +70,7 @@ class RandomTile {
     for (uint32_t visit = 0; visit < term_count; ++visit) {
       const uint32_t line = visit / kCellsPerLine;
       cell_masks_[line] |= 1U << visit % kCellsPerLine;
-      lines_[line][visit % kCellsPerLine] = {7, 30 / sources_[line].value};
+      SetCell(visit, 7, 30 / sources_[line].value);
     }
   }
 
@@ -81,9 +82,9 @@ class RandomTile {
       key_offsets_[line] = key_offsets_[line] / kTargetCount * target_count;
       for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
         if (!IsInMask(line, offset)) continue;
-        auto& [target, weight] = lines_[line][offset];
-        target %= target_count;
-        weight = line == source_position ? model::kMaxParameter : std::clamp(weight, -9.0F, 9.0F);
+        SetCell(line * kCellsPerLine + offset, lines_[line].GetKey(offset) % target_count,
+                line == source_position ? model::kMaxParameter
+                                        : std::clamp(lines_[line].values[offset], -9.0F, 9.0F));
       }
     }
   }
@@ -99,6 +100,13 @@ class RandomTile {
   }
 
  private:
+  void SetCell(uint32_t visit, uint32_t key, float value) {
+    CellLine& line = lines_[visit / kCellsPerLine];
+    line.key_words[visit % kCellsPerLine] = key;
+    line.values[visit % kCellsPerLine] = value;
+    line.SetChecksum(visit / kCellsPerLine);
+  }
+
   std::vector<CellLine> lines_;
   std::vector<const CellLine*> addresses_;
   std::vector<uint8_t> cell_masks_;
@@ -115,7 +123,7 @@ void CheckFilter(const RandomTile& input, VisitFilter& filter) {
     size_t selected_count = 0;
   };
   const Tile tile = input.GetTile();
-  FilterVisits(tile, filter);
+  ASSERT_TRUE(FilterVisits(tile, filter));
   ASSERT_TRUE(std::ranges::is_sorted(filter.selected_visits));
 
   std::map<uint32_t, TargetTotals> targets;
@@ -178,7 +186,7 @@ void CheckDenseSums(const RandomTile& input) {
   }
   ScratchArray<model::Fixed> sums;
   ScratchArray<uint32_t> keys;
-  SumAllVisits(tile, sums, keys);
+  ASSERT_TRUE(SumAllVisits(tile, sums, keys));
   EXPECT_EQ(std::vector(sums.begin(), sums.end()), expected_sums);
   EXPECT_EQ(std::vector(keys.begin(), keys.end()), expected_keys);
 }

@@ -111,7 +111,8 @@ TEST(ExportTest, ContinuesOnAnotherReplicaAfterABitFlip) {
     run.scheduler.RunFor(3s);
     auto& server = static_cast<roles::ServerNode&>(run.cluster.GetNode(NodeId(0)));
     auto& store = const_cast<engine::CellStore&>(server.replica().partition().store());
-    store.cells[store.GetNeuronCell(0)].key ^= 1;
+    const engine::ParameterIndex index = store.GetNeuronCell(0);
+    store.lines[index / engine::kCellsPerLine].key_words[index % engine::kCellsPerLine] ^= 1;
     ExpectExportedVersion(run, start);
     run.clients.set_producing(true);
   });

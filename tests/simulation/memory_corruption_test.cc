@@ -9,7 +9,9 @@ constexpr void (*kCorruptions[])(engine::CellStore&) = {
     // Training never changes an input's bias.
     [](engine::CellStore& store) { store.SetValue(store.GetNeuronCell(0), 1); },
     [](engine::CellStore& store) {
-      store.cells[store.GetNeuronCell(0, engine::kSquareSumField)].key ^= 1 << 30;
+      const engine::ParameterIndex index = store.GetNeuronCell(0, engine::kSquareSumField);
+      store.lines[index / engine::kCellsPerLine].key_words[index % engine::kCellsPerLine] ^= 1
+                                                                                             << 27;
     },
     [](engine::CellStore& store) {
       const_cast<char&>(store.sources.ListArrays().back().back()) ^= 1;
@@ -302,8 +304,9 @@ TEST(MemoryCorruptionTest, RollbackIsRefusedOnlyForASnapshotOfAWrongVersion) {
 
 // Flips one mantissa bit of every value, so that any pass reads a corrupt cell.
 void FlipValueBits(engine::CellStore& store) {
-  for (engine::Cell& cell : std::span(store.cells.data(), store.cell_count())) {
-    cell.value = std::bit_cast<float>(std::bit_cast<uint32_t>(cell.value) ^ 1U << 22);
+  for (engine::ParameterIndex index = 0; index < store.cell_count(); ++index) {
+    auto& value = const_cast<float&>(store.GetValue(index));
+    value = std::bit_cast<float>(std::bit_cast<uint32_t>(value) ^ 1U << 22);
   }
 }
 
@@ -336,7 +339,7 @@ TEST_P(BitFlipTest, NoWrongGradientStaysIfTheProcessEndsBeforeItsScan) {
     run.TrainBatches(10);
     engine::CellStore& store = GetStore(run.cluster, server);
     for (auto neuron = store.layer_offsets[1]; neuron < store.layer_offsets.back(); ++neuron) {
-      store.cells[store.GetNeuronCell(neuron)].value = -100;
+      const_cast<float&>(store.GetValue(store.GetNeuronCell(neuron))) = -100;
     }
     run.TrainBatches(3);
     EXPECT_TRUE(run.HasReferenceDigest());

@@ -45,7 +45,7 @@ inline engine::CellStore& GetStore(SimulatedCluster& cluster, NodeId server) {
 inline void CorruptNeurons(engine::CellStore& store, engine::NeuronField field, float change) {
   for (engine::LocalIndex neuron = 0; neuron < store.layer_offsets.back(); ++neuron) {
     const engine::ParameterIndex index = store.GetNeuronCell(neuron, field);
-    store.SetValue(index, store.cells[index].value + change);
+    store.SetValue(index, store.GetValue(index) + change);
   }
 }
 

@@ -1,5 +1,6 @@
 """Values in the memory of a running server change, as after a hardware error."""
 
+import functools
 import re
 import struct
 from pathlib import Path
@@ -8,23 +9,44 @@ import pytest
 from harness.processes import wait_until
 from harness.workload import PROBE_ROWS, make_batch
 
-# A neuron's bias, output weight and square sum, each after the neuron's id.
-NEURON_CELLS = struct.Struct("<IfIfIf")
-OUTPUT_WEIGHT_OFFSET = 12
+# A cache line has the keys of eight cells, and then their values; see src/engine/cell_line.h.
+CELLS_PER_LINE = 8
+LINE_BYTES = 64
+# A neuron has three cells, whose keys are its id, 0 and 0.
+BIAS_FIELD, OUTPUT_WEIGHT_FIELD, FIELD_COUNT = 0, 1, 3
 NEURON_COUNT = 5_000
 
 
+def make_key_pattern(first_cell):
+    """Matches 100 lines of neuron cells. The highest byte of a key has checksum bits."""
+    pattern = b""
+    for index, cell in enumerate(range(first_cell, first_cell + 100 * CELLS_PER_LINE), 1):
+        neuron, field = divmod(cell, FIELD_COUNT)
+        pattern += re.escape((neuron if field == BIAS_FIELD else 0).to_bytes(3, "little")) + b"."
+        pattern += b".{32}" if index % CELLS_PER_LINE == 0 else b""
+    return pattern
+
+
 def find_neuron_cells(pid, memory):
-    """Returns the address of neuron 0 in a server that holds the whole network."""
-    pattern = b"".join(3 * (re.escape(struct.pack("<I", i)) + b"....") for i in range(1, 500))
+    """Returns get_value_address(neuron, field) for a server that holds the whole network."""
+    # The bias of one of eight consecutive neurons starts a line.
+    first_cells = [neuron * FIELD_COUNT for neuron in range(1, 1 + CELLS_PER_LINE)]
+    patterns = {cell: re.compile(make_key_pattern(cell), re.DOTALL) for cell in first_cells}
+
+    def get_value_address(line_address, first_cell, neuron, field):
+        line_index, offset = divmod(neuron * FIELD_COUNT + field - first_cell, CELLS_PER_LINE)
+        return line_address + line_index * LINE_BYTES + 4 * (CELLS_PER_LINE + offset)
+
     for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
         addresses, permissions, _, _, inode = line.split()[:5]
         begin, end = (int(address, 16) for address in addresses.split("-"))
         # Sanitizers map terabytes of shadow memory.
         if permissions == "rw-p" and inode == "0" and end - begin < 1 << 28:
             memory.seek(begin)
-            if match := re.search(pattern, memory.read(end - begin), re.DOTALL):
-                return begin + match.start() - NEURON_CELLS.size
+            region = memory.read(end - begin)
+            for first_cell, pattern in patterns.items():
+                if match := pattern.search(region):
+                    return functools.partial(get_value_address, begin + match.start(), first_cell)
     raise AssertionError(f"process {pid} has no neuron cells")
 
 
@@ -35,9 +57,9 @@ def corrupt_output_weights(cluster, name):
     except PermissionError:
         pytest.skip("needs permission to trace the server process")
     with memory, cluster.pause_node(name):
-        address = find_neuron_cells(pid, memory)
+        get_value_address = find_neuron_cells(pid, memory)
         for neuron in range(NEURON_COUNT):
-            memory.seek(address + neuron * NEURON_CELLS.size + OUTPUT_WEIGHT_OFFSET)
+            memory.seek(get_value_address(neuron, OUTPUT_WEIGHT_FIELD))
             memory.write(struct.pack("<f", 0.25))
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness.processes import run_neurocut, wait_until
-from test_memory_corruption import NEURON_CELLS, find_neuron_cells
+from test_memory_corruption import BIAS_FIELD, LINE_BYTES, OUTPUT_WEIGHT_FIELD, find_neuron_cells
 
 HUB_NEURON = 600
 # With the largest activation_cap, a row that activates all of these exceeds the hidden mass.
@@ -30,7 +30,7 @@ def import_network(directory):
 def deactivate_hub(cluster):
     """Sets its bias to -1, and flips bits of its output weight so that the line's CRC matches."""
     crc = flipped_bits = 1 << 23
-    for _ in range(64):
+    for _ in range(32):
         crc = crc >> 1 ^ (CRC32C_POLYNOMIAL if crc & 1 else 0)
     pid = cluster.get_pid("server-0")
     try:
@@ -38,14 +38,14 @@ def deactivate_hub(cluster):
     except PermissionError:
         pytest.skip("needs permission to trace the server process")
     with memory, cluster.pause_node("server-0"):
-        address = find_neuron_cells(pid, memory) + HUB_NEURON * NEURON_CELLS.size
-        assert address % 64 <= 48, "the two cells must share a cache line"
+        get_value_address = find_neuron_cells(pid, memory)
+        address = get_value_address(HUB_NEURON, BIAS_FIELD)
+        next_address = get_value_address(HUB_NEURON, OUTPUT_WEIGHT_FIELD)
+        assert address // LINE_BYTES == next_address // LINE_BYTES, "the cells must share a line"
         memory.seek(address)
-        words = struct.unpack("<4I", memory.read(16))
+        bias_bits, weight_bits = struct.unpack("<2I", memory.read(8))
         memory.seek(address)
-        memory.write(
-            struct.pack("<4I", words[0], words[1] ^ flipped_bits, words[2], words[3] ^ crc)
-        )
+        memory.write(struct.pack("<2I", bias_bits ^ flipped_bits, weight_bits ^ crc))
 
 
 def test_cluster_stops_until_the_omission_is_accepted(start_cluster, tmp_path):

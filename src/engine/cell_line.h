@@ -1,0 +1,77 @@
+// The cache line that holds eight parameters and its own checksum.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+#include "engine/checksum.h"
+
+namespace neurocut::engine {
+
+// The position of a line in its partition.
+using LineIndex = uint32_t;
+
+inline constexpr uint32_t kCellsPerLine = 8;
+inline constexpr uint32_t kFullLineMask = (1U << kCellsPerLine) - 1;
+
+// For each byte of a syndrome and each of its values, the checksum bits that cause it, in the form
+// that CellLine::AddToSyndrome reads.
+using ChecksumBitTable = std::array<std::array<uint64_t, 256>, sizeof(uint32_t)>;
+extern const ChecksumBitTable kChecksumBitTable;
+
+// A cell is a key and a value. The four highest bits of each key word are checksum bits, which make
+// the CRC-32C of the whole line 0. No other thread may read a line while one of its values changes.
+struct alignas(kCacheLineBytes) CellLine {
+  static constexpr int kKeyBits = 28;
+  static constexpr int kChecksumBitsPerKey = 32 - kKeyBits;
+  static constexpr uint32_t kKeyMask = (1U << kKeyBits) - 1;
+
+  uint32_t GetKey(size_t offset) const { return key_words[offset] & kKeyMask; }
+
+  // 0 if this is an intact line `index`, or a copy of one.
+  [[gnu::always_inline]] uint32_t ComputeSyndrome(LineIndex index) const {
+    return ComputeLineSyndrome(this, ~index);
+  }
+  void SetChecksum(LineIndex index) { AddToSyndrome(ComputeSyndrome(index)); }
+
+  // Keeps the syndrome, so that an earlier memory error stays detectable.
+  [[gnu::always_inline]] void SetValue(size_t offset, float value) {
+    const uint64_t flipped_bits =
+        uint64_t{std::bit_cast<uint32_t>(values[offset]) ^ std::bit_cast<uint32_t>(value)}
+        << offset % 2 * 32;
+    values[offset] = value;
+    // The CRC of a line that has only `flipped_bits`. Leading zeros do not change a CRC of 0.
+    uint64_t crc = 0;
+#pragma GCC unroll 4
+    for (size_t word = 0; word < kCellsPerLine / 2; ++word) {
+      crc = ExtendCrc(crc, flipped_bits & -uint64_t{word == offset / 2});
+    }
+    AddToSyndrome(crc);
+  }
+
+  // Flips checksum bits so that the bits of `change` flip in the syndrome.
+  [[gnu::always_inline]] void AddToSyndrome(uint32_t change) {
+    constexpr uint64_t kChecksumMask = ~(uint64_t{kKeyMask} << 32 | kKeyMask);
+    uint64_t bits = 0;
+#pragma GCC unroll 4
+    for (size_t byte = 0; byte < sizeof(change); ++byte) {
+      bits ^= kChecksumBitTable[byte][change >> 8 * byte & UINT8_MAX];
+    }
+    // The highest bits of each half of `bits` belong to the next two keys.
+#pragma GCC unroll 4
+    for (size_t offset = 0; offset < kCellsPerLine; offset += 2, bits <<= kChecksumBitsPerKey) {
+      uint64_t pair = 0;
+      std::memcpy(&pair, &key_words[offset], sizeof(pair));
+      pair ^= bits & kChecksumMask;
+      std::memcpy(&key_words[offset], &pair, sizeof(pair));
+    }
+  }
+
+  std::array<uint32_t, kCellsPerLine> key_words;
+  std::array<float, kCellsPerLine> values;
+};
+static_assert(sizeof(CellLine) == kCacheLineBytes);
+
+}  // namespace neurocut::engine
