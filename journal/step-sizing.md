@@ -55,3 +55,23 @@ Quiet hosts are as before: all 80,000 rows, steps of 197 to 224 ms, acknowledgem
 
 **Frequent pauses gain nothing, and double the gap between acknowledgements**: a whole step rarely fits between two of them, and each pause discards the attempt. That needs attempts that keep their finished work.
 Acknowledgement p99 is over 2 s under both faults, before and after. With one paused trainer, one simulated seed had a commit gap of 569 ms.
+
+## Longer steps on large clusters
+
+With [the commit quorum](commit-quorum.md), 398 noisy servers still trained only half of 160,000 rows a second, while the median server was 7% busy. A step's time that
+does not depend on its rows was over half of the 400 ms. So from 200 servers on, a step may take 600 ms. Only a backlog makes it that large.
+
+Simulated, with `--row-scale 25`, and few scores:
+
+| | Offered | Thousand rows a second, before | After | Step, ms | Longest commit gap, ms |
+|---|---|---|---|---|---|
+| Noisy, seeds 1 to 3, 5 + 6 s | 160,000 | 99, 78, 76 | 152, 102, 104 | 502 to 671 | 730 to 755 |
+| Quiet, seed 1, 4 + 3 s | 240,000 | 147 | 200 | 427 to 592 | 430 to 506 |
+
+The noisy runs after the change happened to have no eviction, where two of the three before had, so a part of that gain may be chance. They also precede the next change.
+
+A coordinator that fails late in such a step would leave a gap of over a second, so an empty step now commits after 500 ms instead of 750.
+With the coordinator paused at 160,000 rows a second, the longest gap was 506 ms and the acknowledgement p99 1.3 s, in one quiet run.
+
+We first gave the rows twice the estimated fixed time, up to 600 ms, which needs no server count. That triples the estimate's error: in 9 of 25 seeds
+of the property test, stalls then shrank steps or made them up to 700 ms long.

@@ -7,9 +7,9 @@
 namespace neurocut::training {
 namespace {
 
-// A step of several batches is sized to need no empty step. This leaves a status interval and a
-// commit until the gap reaches a second.
-constexpr Duration kMaxDivisibleStepGap = 750ms;
+// A step of the target duration needs no empty step. If the coordinator fails after this gap, an
+// election and an empty step still fit into a second.
+constexpr Duration kMaxDivisibleStepGap = 500ms;
 // An exhausted log may have this many versions after the fallback. By default that is several
 // segment lifetimes, and more than the empty steps between two new fallbacks.
 constexpr uint64_t kExhaustedLogVersionCount = 512;

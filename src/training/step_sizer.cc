@@ -20,6 +20,15 @@ constexpr Duration kIntervalPerServer = 400us;
 // Above 1 / kIntervalPerRow rows a second, the interval grows to its maximum: larger steps cost
 // less for each row. Below that rate steps stay small, and small steps learn better.
 constexpr Duration kIntervalPerRow = 30us;
+constexpr Duration kAllowedDurationPerServer = 3ms;
+
+// The waits for the slowest of many servers take most of the target duration. A batch is still
+// acknowledged in time after two steps of 1.5 targets.
+Duration GetMinAllowedDuration(const runtime::Environment& environment) {
+  const Duration target = environment.tuning().steps.target_step_duration;
+  return std::clamp(environment.topology().server_count() * kAllowedDurationPerServer, target,
+                    target * 3 / 2);
+}
 
 }  // namespace
 
@@ -62,7 +71,8 @@ void StepSizer::ObserveAttempt(uint64_t size, Duration duration, uint64_t limite
   const std::optional<Duration> fixed_time = costs_.EstimateFixedTime();
   // Rows get half of the target duration, however long the fixed time is.
   const Duration target = tuning.steps.target_step_duration;
-  const Duration allowed_duration = std::max(target, fixed_time.value_or(0s) + target / 2);
+  const Duration allowed_duration =
+      std::max(GetMinAllowedDuration(environment_), fixed_time.value_or(0s) + target / 2);
   const uint64_t fitting_size =
       costs_.EstimateFittingSize(allowed_duration, fixed_time.value_or(0s));
   // Steps of half the size show how much of a long step's time is fixed.

@@ -32,6 +32,17 @@ TEST_F(StepSizerTest, StepsFollowTheTargetDurationWhenTheCostOfARowChanges) {
   }
 }
 
+TEST_F(StepSizerTest, StepsOfALargeClusterTakeHalfAsLongAgain) {
+  const FakeEnvironment environment({.groups = {40, 10}}, NodeId(1));
+  StepSizer sizer(environment);
+  Duration duration{};
+  for (int index = 0; index < 30; ++index) {
+    duration = 250ms + 3us * static_cast<int64_t>(sizer.GetNextStepSize());
+    sizer.ObserveAttempt(sizer.GetNextStepSize(), duration);
+  }
+  EXPECT_NEAR(ToSeconds(duration) / ToSeconds(target_), 1.5, 0.05);
+}
+
 TEST_F(StepSizerTest, StepWithOneMoreBatchStaysWithinTheRowLimitOfTheArithmetic) {
   RunSteps(40, 0ms, 0us);
   EXPECT_EQ(sizer_.GetNextStepSize() + model::kMaxRowsPerRequest, model::kMaxRowsPerStep);
