@@ -29,7 +29,7 @@ def compute_losses(scores: Any, labels: Any) -> list[float]:
 
 
 def compute_default_step_rows(row_count: int) -> int:
-    """Returns the rows in each step of `neurocut train`, which are its label delay."""
+    """Returns the base step size of `neurocut train`. Its steps may be larger."""
     return min(max(int(0.5 * math.sqrt(row_count)) // 100 * 100, 100), 10_000)
 
 

@@ -96,6 +96,20 @@ def test_a_filter_line_that_names_a_field_is_no_header(run_on_file):
     assert [record["customer"] for record in records] == ["c1", "c2"]
 
 
+def test_one_file_gives_one_digest(start_cluster, tmp_path):
+    generator = random.Random(1)
+    path = tmp_path / "rows.csv"
+    lines = [f"c{index % 97},{index},{generator.getrandbits(1)}\n" for index in range(3000)]
+    path.write_text("customer,amount,fraud\n" + "".join(lines))
+    model_states = []
+    # The last run sends nothing ahead, so that its timing differs.
+    for options in {"step_rows": 300}, {"step_rows": 300}, {"max_rows_in_flight": 300}:
+        cluster = start_cluster(servers=1)
+        cluster.run_client("train", path, label="fraud", **options)
+        model_states.append(cluster.get_gateway().get_model_state())
+    assert model_states[0] == model_states[1] == model_states[2]
+
+
 def test_rows_that_are_sent_ahead_do_not_enlarge_a_step(start_cluster, tmp_path):
     path = tmp_path / "rows.csv"
     lines = [f"c{index % 7},{index},{int(index % 3 == 0)}\n" for index in range(200)]

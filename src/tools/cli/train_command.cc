@@ -36,7 +36,7 @@ class ProgressDisplay {
                                    kBarWidth, done_count, summary.row_count);
     if (summary.applied_row_count > 0) {
       line += fmt::format(", {:.0f}/s, log loss {:.4f}",
-                          summary.applied_row_count / GetElapsedSeconds(),
+                          summary.applied_row_count / ToSeconds(now - started_at_),
                           summary.log_loss_sum / summary.applied_row_count);
     }
     std::fputs(fmt::format("\r{}\033[K", line).c_str(), stderr);
@@ -46,35 +46,38 @@ class ProgressDisplay {
     if (std::exchange(drawn_at_, kDistantPast) != kDistantPast) std::fputs("\r\033[K", stderr);
   }
 
-  double GetElapsedSeconds() const { return ToSeconds(BootClock::now() - started_at_); }
-
  private:
   const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
   TimePoint started_at_ = kDistantFuture;
   TimePoint drawn_at_ = kDistantPast;
 };
 
-void PrintMetrics(std::string_view name, std::span<const Prediction> predictions) {
+std::string FormatMetrics(std::string_view name, std::span<const Prediction> predictions) {
   const std::optional<double> log_loss = ComputeMeanLogLoss(predictions);
-  if (!log_loss) return;
+  if (!log_loss) return "";
   const std::optional<double> auc = ComputeAuc(predictions);
-  fmt::print("Score before learn, {:<12} log loss {:.4f}, AUC {}\n", name, *log_loss,
-             auc ? fmt::format("{:.4f}", *auc) : "undefined (all labels are equal)");
+  return fmt::format("Score before learn, {:<12} log loss {:.4f}, AUC {}\n", name, *log_loss,
+                     auc ? fmt::format("{:.4f}", *auc) : "undefined (all labels are equal)");
 }
 
-void PrintSummary(const TrainSummary& summary, double seconds) {
+void PrintSummary(const TrainSummary& summary, TimePoint start_time) {
+  // These sort the predictions, which is part of the elapsed time.
+  const std::string metrics =
+      FormatMetrics("all rows:", summary.predictions) +
+      FormatMetrics("second half:",
+                    std::span(summary.predictions).subspan(summary.second_half_index));
   fmt::print("Read {} rows, {} positive{}{}\n", summary.row_count, summary.positive_count,
              summary.producer_id.empty() ? "" : ", as producer ", summary.producer_id);
   if (summary.skipped_row_count > 0) {
     fmt::print("Skipped {} rows that were already applied\n", summary.skipped_row_count);
   }
-  fmt::print("Applied {} rows in {:.1f} s; the model is at version {}\n", summary.applied_row_count,
-             seconds, summary.version);
-  PrintMetrics("all rows:", summary.predictions);
-  PrintMetrics("second half:", std::span(summary.predictions).subspan(summary.second_half_index));
+  fmt::print("Applied {} rows in {:.1f} s; the model is at version {}\n{}",
+             summary.applied_row_count, ToSeconds(BootClock::now() - start_time), summary.version,
+             metrics);
 }
 
 Status RunTrain(const FileOptions& file, TrainOptions options) {
+  const TimePoint start_time = BootClock::now();
   ProgressDisplay display;
   options.table = file.table;
   options.on_note = [&](const std::string& note) { display.PrintNote(note); };
@@ -91,7 +94,7 @@ Status RunTrain(const FileOptions& file, TrainOptions options) {
   const StatusOr<TrainSummary> summary = TrainFiles(*cluster.client, cluster.model, options);
   display.EraseBar();
   if (summary.ok()) {
-    PrintSummary(*summary, display.GetElapsedSeconds());
+    PrintSummary(*summary, start_time);
   } else if (done_count) {
     display.PrintNote(fmt::format(
         "Stopped after {} acknowledged rows; running the same command again applies no row twice",
@@ -146,14 +149,16 @@ void AddTrainCommand(CLI::App& app) {
                    "Accept categories such as 1.1 and 1.10 as one value, whatever their labels");
   command.add_option("--producer-id", options->source_name,
                      "Name under which a file may grow (default: its base name)");
-  command.add_option("--batch-rows", options->batch_rows, "Rows in each batch (default: 100)")
+  command
+      .add_option("--batch-rows", options->batch_rows,
+                  "Rows in each batch (default: those of a step)")
       ->check(CLI::Range(1U, model::kMaxRowsPerRequest));
   CLI::Option* step_rows =
       command
           .add_option(
               "--step-rows", options->step_rows,
               "Rows in each step: fewer learn better, and more finish sooner (default: by the "
-              "file's size)")
+              "file's size and labels)")
           ->check(CLI::Range(1U, model::kMaxRowsPerStep));
   command
       .add_option("--max-rows-in-flight", options->max_rows_in_flight,

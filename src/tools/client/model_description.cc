@@ -12,6 +12,7 @@ StatusOr<ModelDescription> FetchModelReply(BlockingClient& client) {
     json.at("toml").get_to(description.toml_text);
     json.at("fingerprint").get_to(description.fingerprint);
     json.at("input_count").get_to(description.input_count);
+    json.at("neuron_count").get_to(description.neuron_count);
     if (const nlohmann::json& features = json.at("features"); !features.is_null()) {
       description.features.emplace();
       features.at("categorical").get_to(description.features->categorical);

@@ -16,6 +16,7 @@ struct ModelDescription {
   std::optional<model::FeatureSettings>
       features;  // Absent for a network that takes raw inputs only.
   uint32_t input_count = 0;
+  uint64_t neuron_count = 0;  // With the inputs.
   uint32_t defaults_version = model::kLatestDefaultsVersion;
   uint64_t max_visits_per_row = model::ModelSettings().max_visits_per_row;
   std::string fingerprint;  // Network::GetFingerprint as 16 hexadecimal digits.

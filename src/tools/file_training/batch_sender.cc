@@ -10,39 +10,21 @@
 #include "tools/client/json_response.h"
 
 namespace neurocut::tools {
-namespace {
-
-// The rows of the next step reach the log while the servers compute the present one.
-constexpr uint64_t kStepsInFlight = 2;
-
-uint64_t GetStepRows(const FilePlan& plan, const TrainOptions& options) {
-  const uint64_t default_rows =
-      std::max<uint64_t>(ChooseStepRows(plan.new_rows.size()), options.batch_rows.value_or(0));
-  return options.step_rows.value_or(options.max_rows_in_flight.value_or(default_rows));
-}
-
-}  // namespace
-
-uint32_t ChooseBatchRows(const FilePlan& plan, const TrainOptions& options) {
-  return std::min<uint64_t>(options.batch_rows.value_or(kDefaultBatchRows),
-                            GetStepRows(plan, options));
-}
 
 bool IsSearchConflict(const Status& error) {
   return absl::IsAlreadyExists(error) && GetErrorName(error) != kLabelRunExceeded;
 }
 
 BatchSender::BatchSender(BlockingClient& client, RowSpool& spool, const FilePlan& plan,
-                         const wire::FileRows& common_rows, const TrainOptions& options,
-                         TrainSummary& summary)
+                         const BatchPlan& batches, const wire::FileRows& common_rows,
+                         const TrainOptions& options, TrainSummary& summary)
     : client_(client),
       spool_(spool),
       plan_(plan),
+      batches_(batches),
       common_rows_(common_rows),
       options_(options),
-      summary_(summary),
-      step_rows_(GetStepRows(plan, options)),
-      batch_rows_(ChooseBatchRows(plan, options)) {}
+      summary_(summary) {}
 
 Status BatchSender::SendRows() {
   // The first batch creates the producer. A duplicate may be that of a concurrent run.
@@ -50,16 +32,14 @@ Status BatchSender::SendRows() {
   ASSIGN_OR_RETURN(const bool is_applied, AwaitBatch(0));
   if (!is_applied) return absl::AlreadyExistsError("the first batch was already applied");
   options_.on_progress(summary_);
-  const size_t max_batches_in_flight = (options_.max_rows_in_flight ? 1 : kStepsInFlight) *
-                                       std::max<uint64_t>(step_rows_ / batch_rows_, 1);
-  size_t end_index = (plan_.new_rows.size() + batch_rows_ - 1) / batch_rows_;
+  size_t end_index = batches_.batch_count();
   Status conflict;
   Status limit_error;
   std::vector<uint64_t> refused_rows;
   for (size_t index = 1, enqueued_count = 1; index < end_index; ++index) {
     // Acknowledgements that arrived together are taken together, so their successors share a step.
     if (index == enqueued_count || !client_.HasResponse()) {
-      while (enqueued_count < std::min(end_index, index + max_batches_in_flight)) {
+      while (enqueued_count < std::min(end_index, index + batches_.max_batches_in_flight)) {
         RETURN_IF_ERROR(EnqueueBatch(enqueued_count++));
       }
     }
@@ -86,14 +66,15 @@ Status BatchSender::SendRows() {
 }
 
 std::span<const uint64_t> BatchSender::GetBatchRows(size_t batch_index) const {
-  const auto rows = std::span(plan_.new_rows).subspan(batch_index * batch_rows_);
-  return rows.first(std::min<size_t>(rows.size(), batch_rows_));
+  return std::span(plan_.new_rows)
+      .first(batches_.offsets[batch_index + 1])
+      .subspan(batches_.offsets[batch_index]);
 }
 
 Status BatchSender::EnqueueBatch(size_t batch_index) {
   // The batches take the sequences of the skipped rows too, because gaps are limited.
-  const size_t begin = batch_index * batch_rows_;
-  const size_t end = begin + batch_rows_;
+  const size_t begin = batches_.offsets[batch_index];
+  const size_t end = batches_.offsets[batch_index + 1];
   wire::FileRows file_rows = common_rows_;
   file_rows.set_source(plan_.source_hash);
   file_rows.set_command(plan_.record.command);
@@ -101,7 +82,8 @@ Status BatchSender::EnqueueBatch(size_t batch_index) {
       (end < plan_.offsets.size() ? plan_.offsets[end] : plan_.record.row_count) - 1);
   std::string body = fmt::format(
       R"({{"producer_id":"{}","sequence":{},"max_step_rows":{},"return_scores":true,"{}":[)",
-      plan_.producer_id, begin == 0 ? 0 : plan_.offsets[begin], step_rows_, spool_.request_key());
+      plan_.producer_id, begin == 0 ? 0 : plan_.offsets[begin], batches_.max_step_rows,
+      spool_.request_key());
   std::string labels;
   for (const uint64_t row : GetBatchRows(batch_index)) {
     RETURN_IF_ERROR(spool_.AppendJson(row, body));
@@ -147,7 +129,7 @@ StatusOr<bool> BatchSender::AwaitBatch(size_t batch_index) {
       const Prediction prediction = {logits.at(index), spool_.GetLabel(rows[index])};
       summary_.predictions.push_back(prediction);
       summary_.log_loss_sum += ComputeLogLoss(prediction);
-      if (plan_.first_row_index + plan_.offsets[batch_index * batch_rows_ + index] <
+      if (plan_.first_row_index + plan_.offsets[batches_.offsets[batch_index] + index] <
           summary_.row_count / 2) {
         ++summary_.second_half_index;
       }

@@ -5,13 +5,12 @@
 #include <span>
 #include <vector>
 
+#include "tools/file_training/batch_plan.h"
 #include "tools/file_training/send_plan.h"
 #include "tools/file_training/train_file.h"
 #include "wire/learned_rows.pb.h"
 
 namespace neurocut::tools {
-
-uint32_t ChooseBatchRows(const FilePlan& plan, const TrainOptions& options);
 
 // Whether `error` means that the plan is out of date, so that another search may succeed.
 bool IsSearchConflict(const Status& error);
@@ -21,8 +20,8 @@ class BatchSender {
  public:
   // `common_rows` has the members that all batches of the run share.
   BatchSender(BlockingClient& client, RowSpool& spool, const FilePlan& plan,
-              const wire::FileRows& common_rows, const TrainOptions& options,
-              TrainSummary& summary);
+              const BatchPlan& batches, const wire::FileRows& common_rows,
+              const TrainOptions& options, TrainSummary& summary);
 
   // Adds to the summary. If IsSearchConflict(result), no request is outstanding. A batch that
   // exceeds a limit fails this only after all others are sent, so that few rows are missing.
@@ -37,11 +36,10 @@ class BatchSender {
   BlockingClient& client_;
   RowSpool& spool_;
   const FilePlan& plan_;
+  const BatchPlan& batches_;
   const wire::FileRows& common_rows_;
   const TrainOptions& options_;
   TrainSummary& summary_;
-  const uint64_t step_rows_;
-  const uint32_t batch_rows_;
 };
 
 }  // namespace neurocut::tools

@@ -6,20 +6,12 @@
 #include <ranges>
 
 #include "api/json_request_parser.h"
-#include "api/limits.h"
 #include "model/rows.h"
+#include "tools/file_training/batch_plan.h"
 #include "tools/tables/label_order.h"
 
 namespace neurocut::tools {
 namespace {
-
-// Each row also needs a label, two commas, and its keys in base64.
-constexpr size_t kRowOverheadBytes = 3 + 2 * runtime::kMaxKeysPerRow * sizeof(runtime::RowKey);
-constexpr size_t kMaxRowBytesPerBatch = api::HttpLimits().max_body_bytes - (64 << 10);
-
-uint64_t CountRowsThatAlwaysFit(const RowSpool& spool) {
-  return kMaxRowBytesPerBatch / (spool.max_json_size() + kRowOverheadBytes);
-}
 
 StatusOr<model::RowBatch> EncodeRows(api::JsonRequestParser& parser, uint32_t input_count,
                                      RowSpool& spool, std::span<const uint64_t> rows) {
@@ -79,22 +71,6 @@ Status CheckShuffledRows(const RowSpool& spool, const SpooledFile& file,
   for (const uint64_t row : sorted_rows)
     checker.AddRow(spool.GetLabel(row), spool.GetLineNumber(row));
   return checker.CheckShuffle({file.row_count() - file.positive_count, file.positive_count});
-}
-
-Status CheckBatchSizes(const RowSpool& spool, std::span<const uint64_t> rows, uint32_t batch_rows) {
-  const uint64_t max_batch_rows = CountRowsThatAlwaysFit(spool);
-  size_t byte_count = 0;
-  for (size_t index = 0; index < rows.size() && batch_rows > max_batch_rows; ++index) {
-    if (index % batch_rows == 0) byte_count = 0;
-    byte_count += spool.GetJsonSize(rows[index]) + kRowOverheadBytes;
-    if (byte_count <= kMaxRowBytesPerBatch) continue;
-    return MakeError(StatusCode::kOutOfRange,
-                     "the batch with {} would exceed the limit of {} bytes for a request; {}",
-                     spool.FormatLines({rows[index]}), api::HttpLimits().max_body_bytes,
-                     max_batch_rows == 0 ? "remove the longest row"
-                                         : fmt::format("pass --batch-rows {}", max_batch_rows));
-  }
-  return OkStatus();
 }
 
 Status CheckWorkLimit(BlockingClient& client, const ModelDescription& model, RowSpool& spool,

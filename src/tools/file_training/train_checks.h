@@ -21,9 +21,6 @@ Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan);
 Status CheckShuffledRows(const RowSpool& spool, const SpooledFile& file,
                          std::span<const uint64_t> rows);
 
-// Fails if a batch would exceed the limit on the size of a request.
-Status CheckBatchSizes(const RowSpool& spool, std::span<const uint64_t> rows, uint32_t batch_rows);
-
 // Scores `rows`, and fails if one exceeds the work limit. Succeeds if the token cannot score.
 Status CheckWorkLimit(BlockingClient& client, const ModelDescription& model, RowSpool& spool,
                       std::span<const uint64_t> rows);

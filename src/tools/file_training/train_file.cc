@@ -3,7 +3,6 @@
 #include <absl/time/clock.h>
 
 #include <algorithm>
-#include <cmath>
 #include <random>
 
 #include "api/http/json_text.h"
@@ -16,7 +15,6 @@
 namespace neurocut::tools {
 namespace {
 
-constexpr uint64_t kMaxDefaultStepRows = 10'000;
 // A search that has missed the start of another run of its source takes that run for another file.
 constexpr int kMaxRefusalCount = 3;
 
@@ -50,9 +48,10 @@ class Trainer {
                         .has_learned_ids = state.has_ids()});
       Status status = plan.status();
       if (plan.ok()) {
+        ASSIGN_OR_RETURN(const std::vector<BatchPlan> batches, PlanFileBatches(*plan));
         RETURN_IF_ERROR(CheckNewRows(*plan));
         if (conflict_count == 0) std::ranges::for_each(plan->notes, options_.on_note);
-        status = SendFiles(*plan, searched_version);
+        status = SendFiles(*plan, batches, searched_version);
         if (IsSearchConflict(status)) options_.on_conflict(++conflict_count);
       }
       if (!status.ok() && !IsSearchConflict(status)) return status;
@@ -76,6 +75,19 @@ class Trainer {
                      state.last_rollback_version());
   }
 
+  StatusOr<std::vector<BatchPlan>> PlanFileBatches(const SendPlan& plan) const {
+    const BatchOptions batch_options = {.batch_rows = options_.batch_rows,
+                                        .step_rows = options_.step_rows,
+                                        .max_rows_in_flight = options_.max_rows_in_flight};
+    std::vector<BatchPlan> plans;
+    for (const FilePlan& file : plan.files) {
+      ASSIGN_OR_RETURN(BatchPlan batches,
+                       PlanBatches(spool_, file.new_rows, model_, batch_options));
+      plans.push_back(std::move(batches));
+    }
+    return plans;
+  }
+
   Status CheckNewRows(const SendPlan& plan) {
     if (options_.table.row_order != RowOrder::kFile) RETURN_IF_ERROR(CheckFileOrder(spool_, plan));
     std::vector<bool> labels;
@@ -89,7 +101,6 @@ class Trainer {
         status.Update(CheckShuffledRows(spool_, file, rows));
       }
       RETURN_IF_ERROR(plan.files.size() > 1 ? AddContext(status, file.path) : status);
-      RETURN_IF_ERROR(CheckBatchSizes(spool_, rows, ChooseBatchRows(plan.files[index], options_)));
       // This counts as score traffic, so it is done only for a limit that ordinary rows may reach.
       if (model_.max_visits_per_row < model::ModelSettings().max_visits_per_row) {
         RETURN_IF_ERROR(CheckWorkLimit(client_, model_, spool_, rows));
@@ -103,7 +114,8 @@ class Trainer {
     });
   }
 
-  Status SendFiles(const SendPlan& plan, uint64_t searched_version) {
+  Status SendFiles(const SendPlan& plan, std::span<const BatchPlan> batches,
+                   uint64_t searched_version) {
     std::random_device device;
     wire::FileRows common_rows;
     common_rows.set_run(uint64_t{device()} << 32 | device() | 1);
@@ -115,11 +127,13 @@ class Trainer {
     summary_.skipped_row_count = summary_.row_count - summary_.applied_row_count;
     for (const FilePlan& file : plan.files) summary_.skipped_row_count -= file.new_rows.size();
     options_.on_progress(summary_);
-    for (const FilePlan& file : plan.files) {
+    for (size_t index = 0; index < plan.files.size(); ++index) {
+      const FilePlan& file = plan.files[index];
       if (!file.producer_id.empty()) summary_.producer_id = file.producer_id;
       if (file.new_rows.empty()) continue;
       RETURN_IF_ERROR(
-          BatchSender(client_, spool_, file, common_rows, options_, summary_).SendRows());
+          BatchSender(client_, spool_, file, batches[index], common_rows, options_, summary_)
+              .SendRows());
     }
     return OkStatus();
   }
@@ -175,12 +189,6 @@ Status CheckInputs(const RowSpool& spool, const TrainOptions& options,
 }
 
 }  // namespace
-
-uint64_t ChooseStepRows(uint64_t row_count) {
-  const auto step_rows = static_cast<uint64_t>(0.5 * std::sqrt(row_count));
-  return std::clamp<uint64_t>(step_rows - step_rows % kDefaultBatchRows, kDefaultBatchRows,
-                              kMaxDefaultStepRows);
-}
 
 StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription& model,
                                   const TrainOptions& options) {

@@ -13,8 +13,6 @@
 
 namespace neurocut::tools {
 
-inline constexpr uint32_t kDefaultBatchRows = 100;
-
 struct TrainSummary {
   std::string producer_id;  // That of the last rows. Empty if no run has sent a row of the files.
   uint64_t row_count = 0;
@@ -52,9 +50,6 @@ struct TrainOptions {
   // Called before another search, with the count of conflicts with other runs so far.
   std::function<void(int)> on_conflict = [](int) {};
 };
-
-// Small steps learn better and large steps finish sooner, so this grows with the square root.
-uint64_t ChooseStepRows(uint64_t row_count);
 
 // Validates all inputs, and then sends their new rows (docs/training-files.md). Succeeds only if
 // the model then has each row once. Fails with kAlreadyExists, before it sends a row, if that is in

@@ -120,11 +120,5 @@ TEST_F(BatchSenderTest, StoredHashesAreStable) {
               testing::ElementsAre(1, 4, 0, 5, 2, 3));
 }
 
-TEST(ChooseStepRowsTest, GrowsWithTheFile) {
-  EXPECT_EQ(ChooseStepRows(15'000), 100);
-  EXPECT_EQ(ChooseStepRows(2'000'000), 700);
-  EXPECT_EQ(ChooseStepRows(200'000'000), 7000);
-}
-
 }  // namespace
 }  // namespace neurocut::tools
