@@ -1,14 +1,18 @@
 #include "state/checkpoint_writer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "state/checkpoint_retention.h"
 
 namespace neurocut::state {
 namespace {
 
-// Reading a chunk takes about 0.3 ms, so this leaves most of the time to passes.
-constexpr Duration kChunkInterval = 2ms;
+// Reading a chunk takes 0.3 to 1 ms, so even an urgent stream leaves most of the time to passes.
+constexpr Duration kMinChunkInterval = 2ms;
+// The first rate of a paced stream.
+constexpr int kChunksPerPacingPeriod = 100;
+constexpr int kWriterStartsPerPacingPeriod = 4;
 constexpr uint32_t kMaxUnansweredPollCount = 4;
 // These bound disk use and restore time, and how long undetected damage can stay in a chain.
 constexpr uint32_t kMaxIncrementCount = 30;
@@ -44,6 +48,8 @@ void CheckpointWriter::AddOwnFile(Version version, uint64_t stream_id) {
 }
 
 void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_state) {
+  pacing_period_ = desired_state.storage().pacing_period_ms() * 1ms;
+  writer_index_ = desired_state.storage().writer_index();
   const CheckpointRetention retention(desired_state.retention());
   std::erase_if(sent_versions_, [&](Version version) { return !retention.Contains(version); });
   std::erase_if(own_files_, [&](const auto& entry) { return !retention.Contains(entry.first); });
@@ -114,11 +120,28 @@ TimePoint CheckpointWriter::Advance() {
     return now;
   }
   if (!replica_.partition().ComputeCutSlice()) return now;
-  if (now >= stream_->send_time + kChunkInterval) {
-    stream_->send_time = now;
-    SendChunk();
+  if (const TimePoint time = GetNextChunkTime(); now < time) return time;
+  stream_->send_time = now;
+  SendChunk();
+  return now + kMinChunkInterval;
+}
+
+// A small file is spread thinly, and a large one soon reaches the full rate. So the delay has a
+// bound, although the size is unknown.
+TimePoint CheckpointWriter::GetNextChunkTime() const {
+  const TimePoint earliest_time = stream_->send_time + kMinChunkInterval;
+  // A later state is waiting, or the steps since this one would soon hold back training.
+  if (pacing_period_ == Duration() || request_ ||
+      replica_.GetUndoLogBytes(GetHeldVersion()) > replica_.GetSpareMemoryBytes() / 4) {
+    return earliest_time;
   }
-  return stream_->send_time + kChunkInterval;
+  const TimePoint start_time =
+      stream_->start_time + writer_index_ * pacing_period_ / kWriterStartsPerPacingPeriod;
+  if (stream_->send_time < start_time) return std::max(earliest_time, start_time);
+  const double period_count = ToSeconds(stream_->send_time - start_time) / ToSeconds(pacing_period_);
+  const auto interval = std::chrono::duration_cast<Duration>(
+      pacing_period_ / kChunksPerPacingPeriod * std::exp2(-period_count));
+  return std::max(earliest_time, stream_->send_time + interval);
 }
 
 bool CheckpointWriter::IsChainStoredOn(const std::vector<NodeId>& checkpoint_replicas) const {
@@ -142,7 +165,8 @@ bool CheckpointWriter::CanExtendChain(const Request& request) const {
 }
 
 void CheckpointWriter::StartStream() {
-  stream_ = {.id = environment_.DrawRandomBits(), .request = *std::exchange(request_, {})};
+  stream_ = {.id = environment_.DrawRandomBits(), .request = *std::exchange(request_, {}),
+.start_time = environment_.GetTime()};
   if (CanExtendChain(stream_->request)) stream_->parent = chain_->state;
   replica_.partition().CutIncrement(stream_->request.state->version());
 }

@@ -62,6 +62,7 @@ class CheckpointWriter {
     uint64_t byte_count = 0;
     bool has_sent_header = false;
     bool has_sent_last_chunk = false;
+    TimePoint start_time;
     TimePoint send_time = kDistantPast;
     TimePoint next_poll_time;
   };
@@ -88,6 +89,7 @@ class CheckpointWriter {
   bool HasOwnCheckpoint(const Request& request) const;
   bool CanExtendChain(const Request& request) const;
   void StartStream();
+  TimePoint GetNextChunkTime() const;
   void SendChunk();
   void PollCheckpointReplicas();
   void EndStream();
@@ -95,6 +97,9 @@ class CheckpointWriter {
   runtime::Environment& environment_;
   Replica& replica_;
   const CheckpointStore& store_;
+  // Of the last desired state; see StoragePlan.
+  Duration pacing_period_{};
+  uint32_t writer_index_ = 0;
   std::optional<Request> request_;
   std::optional<Stream> stream_;
   std::optional<Chain> chain_;

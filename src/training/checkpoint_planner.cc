@@ -9,6 +9,9 @@ namespace {
 
 // For this many checkpoint intervals, a server that is out of contact delays the next fallback.
 constexpr int kAbsenceIntervalCount = 10;
+// Pacing delays a checkpoint by at most three periods; see journal/checkpoint-pacing.md.
+constexpr int kPacingPeriodsPerInterval = 5;
+constexpr Duration kMaxPacingPeriod = 2s;
 
 bool HaveDifferentFiles(const wire::ServerStatus* writer, const wire::ServerStatus& remote_replica,
                         PartitionId partition, const wire::StateId& state) {
@@ -74,12 +77,13 @@ void CheckpointPlanner::UpdateWriters() {
   }
 }
 
-bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state) const {
+bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state, bool counts_busy_writers) const {
   if (runtime::IsInitialState(state)) return false;
   for (PartitionId partition; partition.value() < environment_.topology().partition_count;
        partition = partition.GetNext()) {
     for (const NodeId writer : writers_[partition.value()]) {
-      if (HasWorkingDisk(writer) && !inventory_.HoldsCheckpoint(writer, partition, state)) {
+      if (HasWorkingDisk(writer) && !inventory_.HoldsCheckpoint(writer, partition, state) &&
+(counts_busy_writers || !replicas_.FindStatus(writer)->storage().is_writing_checkpoint())) {
         return true;
       }
     }
@@ -199,17 +203,18 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
       now - target_time_ > environment_.tuning().GetStatusTimeout(environment_.topology());
   if (!target_) {
     // A new coordinator cannot know how old the last checkpoint is.
-    if (has_settled || now - target_time_ >= interval_) StartCheckpoint(head);
+    if (has_settled || now - target_time_ >= interval_) StartCheckpoint(head, /*is_paced=*/true);
     return;
   }
   const std::vector<PartitionId> under_replicated =
       inventory_.ListUnderReplicated(target_->state());
   if (is_target_committed_) {
     // A copy that was lost with a disk is replaced at once, by a checkpoint of the present state.
-    if (now - target_time_ >= interval_ || Version(target_->version()) < requested_version_ ||
-        (has_settled &&
-         (!under_replicated.empty() || IsMissingOnHealthyServer(target_->state())))) {
-      StartCheckpoint(head);
+    if (Version(target_->version()) < requested_version_ || (has_settled && !under_replicated.empty())) {
+      StartCheckpoint(head, /*is_paced=*/false);
+    } else if (now - target_time_ >= interval_ ||
+        (has_settled && IsMissingOnHealthyServer(target_->state(), /*counts_busy_writers=*/false))) {
+      StartCheckpoint(head, /*is_paced=*/true);
     }
     return;
   }
@@ -218,15 +223,15 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
     if (!has_settled || IsBeingWritten(under_replicated) || !RunsInRequiredDomains()) return;
     // A remote replica may be cut off from its writer, although both reach the coordinator.
     for (const PartitionId partition : under_replicated) ReplaceRemoteReplicas(partition);
-    return StartCheckpoint(head);
+    return StartCheckpoint(head, /*is_paced=*/false);
   }
   if (!sufficient_time_) sufficient_time_ = now;
   // A checkpoint with enough copies waits briefly for the remaining ones.
   is_target_complete_ = now - *sufficient_time_ > environment_.tuning().GetPropagationTimeout() ||
-                        !IsMissingOnHealthyServer(target_->state());
+                        !IsMissingOnHealthyServer(target_->state(), /*counts_busy_writers=*/true);
 }
 
-void CheckpointPlanner::StartCheckpoint(const wire::Record& head) {
+void CheckpointPlanner::StartCheckpoint(const wire::Record& head, bool is_paced) {
   if (target_ && target_->state() != head.state()) {
     previous_target_version_ = target_->state().version();
   }
@@ -235,6 +240,7 @@ void CheckpointPlanner::StartCheckpoint(const wire::Record& head) {
   *target_->mutable_state() = head.state();
   target_time_ = environment_.GetTime();
   sufficient_time_.reset();
+  is_target_paced_ = is_paced;
   is_target_complete_ = false;
   is_target_committed_ = false;
 }
@@ -313,6 +319,11 @@ void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
   const runtime::Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(server);
   const std::vector<NodeId>& members = writers_[partition.value()];
+  if (has_target && is_target_paced_) {
+    wire::StoragePlan& plan = *desired_state.mutable_storage();
+    plan.set_pacing_period_ms(std::min(interval_ / kPacingPeriodsPerInterval, kMaxPacingPeriod) / 1ms);
+    plan.set_writer_index((std::ranges::lower_bound(members, server) - members.begin()) % kWriterCount);
+  }
   if (members.empty() || members.front() != server) return;
   for (const NodeId remote_replica : ChooseRemoteReplicas(members)) {
     const bool has_copy =

@@ -31,6 +31,7 @@ class CheckpointPlanner {
   // Starts the next checkpoint at once, unless one of `version` or later has been started.
   void RequestCheckpoint(Version version) {
     requested_version_ = std::max(requested_version_, version);
+    is_target_paced_ = false;
   }
   // The servers with a working disk that are to store the checkpoints of `partition`.
   std::vector<NodeId> ListCheckpointReplicas(PartitionId partition) const;
@@ -58,7 +59,8 @@ class CheckpointPlanner {
   // The members of a group that write its checkpoints, ascending.
   std::vector<NodeId> ChooseWriters(PartitionId partition) const;
   bool HasWorkingDisk(NodeId server, bool accepts_stalled_disk = false) const;
-  bool IsMissingOnHealthyServer(const wire::StateId& state) const;
+  // Unless `counts_busy_writers`, it ignores the servers that are still writing.
+  bool IsMissingOnHealthyServer(const wire::StateId& state, bool counts_busy_writers) const;
   // Whether each group has a member whose present memory wrote `checkpoint` or was loaded from it,
   // that holds it or has sent it to a remote replica that does, and that has been scrubbed since if
   // `requires_scrub`.
@@ -69,7 +71,8 @@ class CheckpointPlanner {
   // Whether the same stream as `writer`'s file of the target is stored in the required domains.
   bool IsTargetFileReplicated(NodeId writer) const;
   bool RunsInRequiredDomains() const;
-  void StartCheckpoint(const wire::Record& head);
+  // `is_paced` is false if a snapshot waits for it, or a partition has too few copies.
+  void StartCheckpoint(const wire::Record& head, bool is_paced);
   // The servers of other groups that get a copy from the first of `members`, a group's writers.
   std::vector<NodeId> ChooseRemoteReplicas(const std::vector<NodeId>& members) const;
   void ReplaceRemoteReplicas(PartitionId partition);
@@ -99,6 +102,7 @@ class CheckpointPlanner {
   TimePoint target_time_;
   Version requested_version_;
   std::optional<TimePoint> sufficient_time_;  // When the target first had enough copies.
+  bool is_target_paced_ = false;
   bool is_target_complete_ = false;
   bool is_target_committed_ = true;
 };
