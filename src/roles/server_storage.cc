@@ -14,25 +14,26 @@ ServerStorage::ServerStorage(runtime::Environment& environment, const model::Net
     : environment_(environment),
       replica_(replica),
       release_replica_(callbacks.release_replica),
-      state_source_(environment, replica),
+      delta_log_(environment, checkpoints, replica),
+      state_source_(environment, replica, &delta_log_),
       export_source_(environment, replica),
       checkpoint_store_(environment, checkpoints, callbacks.request_status),
       synchronizer_(
-          environment, network, replica, checkpoint_store_, export_source_, thread_count,
+          environment, network, replica, checkpoint_store_, delta_log_, export_source_, thread_count,
           [this] { return scrubber_.CheckBeforeOverwrite(); }, [this] { ReleaseReplica(); },
           callbacks.request_status, callbacks.on_loaded),
       checkpoint_writer_(environment, replica, checkpoint_store_),
       snapshot_copier_(environment, checkpoint_store_),
       rollback_(environment, network, replica, callbacks.request_status),
       scrubber_(environment, replica, checkpoint_store_, checkpoint_writer_,
-                [this] { synchronizer_.LoadInitialNetwork(); }) {}
+                [this] { DiscardReplica(); }) {}
 
 void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
   switch (message.body_case()) {
     case wire::Envelope::kDeltaRequest:
       return state_source_.HandleDeltaRequest(sender, message.delta_request());
     case wire::Envelope::kDeltaReply:
-      return synchronizer_.HandleDeltaReply(message.delta_reply());
+      return synchronizer_.HandleDeltaReply(*message.mutable_delta_reply());
     case wire::Envelope::kStateTransferRequest: {
       const wire::StateTransferRequest& request = message.state_transfer_request();
       return request.reads_checkpoint()
@@ -62,7 +63,8 @@ void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
 void ServerStorage::HandleDesiredState(const wire::DesiredState& desired_state) {
   synchronizer_.HandleDesiredState(desired_state);
   state::CheckpointRetention retention(desired_state.retention());
-  checkpoint_store_.RemoveBefore(retention.first_version, std::move(retention.earlier_versions));
+  checkpoint_store_.RemoveBefore(retention.first_version, std::move(retention.earlier_versions),
+ FindResumeVersion(desired_state));
   for (const wire::CheckpointLocation& copy : desired_state.storage().surplus_snapshots()) {
     checkpoint_store_.RemoveSurplusCopy(PartitionId(copy.partition()), copy.state());
   }
@@ -78,7 +80,26 @@ void ServerStorage::DiscardLostState(const wire::StateId& state) {
   if (!replica_.is_open() || replica_.newest()->id != state) return;
   environment_.Log(runtime::Severity::kWarning,
                    fmt::format("discarding the lost version {}", state.version()));
+  DiscardReplica();
+}
+
+void ServerStorage::DiscardReplica() {
+  delta_log_.Clear();
   synchronizer_.LoadInitialNetwork();
+}
+
+// A server that has been absent resumes from its newest checkpoint, and a writer then extends that
+// chain. A disk that may be full needs the space more.
+std::optional<Version> ServerStorage::FindResumeVersion(
+    const wire::DesiredState& desired_state) const {
+  if (checkpoint_store_.has_disk_error() ||
+      (desired_state.sync().is_in_view() && replica_.FindCommitted(desired_state.state()) &&
+       !desired_state.storage().has_checkpoint_target())) {
+    return std::nullopt;
+  }
+  return checkpoint_store_
+      .FindNewestState(environment_.topology().GetPartition(environment_.self()))
+      .transform([](const wire::StateId& state) { return Version(state.version()); });
 }
 
 void ServerStorage::DiscardExpiredStates() {
@@ -89,12 +110,14 @@ void ServerStorage::DiscardExpiredStates() {
 
 TimePoint ServerStorage::AdvanceTransfers() {
   state_source_.Advance();
-  return std::min({synchronizer_.Advance(), checkpoint_writer_.Advance()});
+  return std::min({synchronizer_.Advance(), checkpoint_writer_.Advance(),
+ delta_log_.Advance(/*is_suspended=*/checkpoint_store_.has_disk_error())});
 }
 
 void ServerStorage::ReleaseReplica() {
   release_replica_();
   state_source_.DiscardLeases();
+  delta_log_.ReleaseReplica();
   checkpoint_writer_.Reset();
   rollback_.Reset();
   scrubber_.Reset();
@@ -114,6 +137,7 @@ void ServerStorage::FillStatus(wire::ServerStatus& status) const {
     report.set_used_input_count(usage.used_count);
   }
   status.mutable_sync()->set_is_following(synchronizer_.IsFollowing());
+  status.mutable_sync()->set_is_lagging(synchronizer_.IsLagging());
   rollback_.FillStatus(status);
 
   wire::StorageStatus& storage = *status.mutable_storage();

@@ -8,6 +8,7 @@
 #include "runtime/directory.h"
 #include "state/checkpoint_store.h"
 #include "state/checkpoint_writer.h"
+#include "state/delta_log.h"
 #include "state/export_source.h"
 #include "state/replica.h"
 #include "state/rollback_preparer.h"
@@ -54,7 +55,7 @@ class ServerStorage {
 
   void DiscardExpiredStates();
   TimePoint AdvanceScrub() { return scrubber_.Advance(); }
-  // Of states to and from peers, and of checkpoints to disks.
+  // Of states to and from peers, and of checkpoints and deltas to disks.
   TimePoint AdvanceTransfers();
   // These return false if there was no work.
   bool ComputeCatchUpSlice() { return synchronizer_.ComputeSlice(); }
@@ -63,10 +64,15 @@ class ServerStorage {
 
  private:
   void ReleaseReplica();
+  // Replaces a replica that is corrupt or of a lost history. Its logged steps may be so too.
+  void DiscardReplica();
+  // The own checkpoint to keep whether or not the coordinator needs it.
+  std::optional<Version> FindResumeVersion(const wire::DesiredState& desired_state) const;
 
   runtime::Environment& environment_;
   state::Replica& replica_;
   const std::function<void()> release_replica_;
+  state::DeltaLog delta_log_;  // Its scan precedes that of checkpoint_store_.
   state::StateSource state_source_;
   state::ExportSource export_source_;
   state::CheckpointStore checkpoint_store_;

@@ -1,6 +1,7 @@
 #include "state/checkpoint_store.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/random.h"
@@ -91,6 +92,22 @@ Version CheckpointStore::GetNewestVersion(PartitionId partition) const {
     if (key.first == partition && file.is_offered()) version = key.second;
   }
   return version;
+}
+
+std::optional<wire::StateId> CheckpointStore::FindNewestState(PartitionId partition) const {
+  for (const auto& [key, file] : files_ | std::views::reverse) {
+    if (key.first == partition && Holds(partition, file.header.state())) return file.header.state();
+  }
+  return std::nullopt;
+}
+
+CheckpointStore::ChainSize CheckpointStore::MeasureChain(PartitionId partition,
+                                                         const wire::StateId& state) const {
+  const std::vector<const File*> chain = FindChain(partition, state);
+  NEUROCUT_CHECK(!chain.empty());
+  ChainSize size{chain.front()->byte_count, 0, static_cast<uint32_t>(chain.size() - 1)};
+  for (const File* file : chain | std::views::drop(1)) size.increment_bytes += file->byte_count;
+  return size;
 }
 
 bool CheckpointStore::IsNeeded(Version version) const {
@@ -317,14 +334,19 @@ void CheckpointStore::ScrubNextChunkIfDue() {
       });
 }
 
-void CheckpointStore::RemoveBefore(Version version, std::vector<Version> retained_versions) {
+void CheckpointStore::RemoveBefore(Version version, std::vector<Version> retained_versions,
+                                   std::optional<Version> resume_version) {
   const TimePoint now = environment_.GetTime();
   for (auto stream = streams_.begin(); stream != streams_.end();) {
     const auto& [stream_id, entry] = *stream++;
     if (now - entry.last_write_time > environment_.tuning().session_timeout)
       DiscardStream(stream_id);
   }
-  if (version == removal_version_ && retained_versions == retained_versions_) return;
+  if (version == removal_version_ && retained_versions == retained_versions_ &&
+      resume_version == resume_version_) {
+    return;
+  }
+  resume_version_ = resume_version;
   removal_version_ = version;
   retained_versions_ = std::move(retained_versions);
   RemoveUnneededFiles();
@@ -360,6 +382,10 @@ void CheckpointStore::AddAncestors(Key key, std::set<Key>& keys) const {
 
 void CheckpointStore::RemoveUnneededFiles() {
   std::set<Key> needed;
+  if (resume_version_) {
+    AddAncestors({environment_.topology().GetPartition(environment_.self()), *resume_version_},
+                 needed);
+  }
   for (const auto& [key, file] : files_) {
     if (IsNeeded(key.second)) AddAncestors(key, needed);
   }

@@ -19,6 +19,12 @@ namespace neurocut::state {
 // replica for. A disk error costs only this copy: the server goes on scoring and training.
 class CheckpointStore {
  public:
+  struct ChainSize {
+    uint64_t full_bytes = 0;  // Of the file without a parent.
+    uint64_t increment_bytes = 0;
+    uint32_t increment_count = 0;
+  };
+
   // The reference arguments must outlive this object. `report_change` asks for a status message.
   CheckpointStore(runtime::Environment& environment, runtime::Directory& directory,
                   std::function<void()> report_change);
@@ -36,6 +42,10 @@ class CheckpointStore {
   std::optional<uint64_t> FindStreamId(PartitionId partition, const wire::StateId& state) const;
   // The version of the newest file of `partition`, or 0.
   Version GetNewestVersion(PartitionId partition) const;
+  // The newest checkpoint of `partition` that is held, whether or not it is listed.
+  std::optional<wire::StateId> FindNewestState(PartitionId partition) const;
+  // Requires that the checkpoint is held.
+  ChainSize MeasureChain(PartitionId partition, const wire::StateId& state) const;
   void ListCheckpoints(google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const;
 
   void HandleWrite(NodeId writer, wire::CheckpointWrite& write);
@@ -43,8 +53,10 @@ class CheckpointStore {
   // Records that the memory which wrote the stream has since passed a scrub.
   void MarkScrubbed(uint64_t stream_id);
   // Removes abandoned writes, and the files that only checkpoints before `version` need, unless
-  // those are among `retained_versions`.
-  void RemoveBefore(Version version, std::vector<Version> retained_versions = {});
+  // those are among `retained_versions`. The checkpoint of this server's partition at
+  // `resume_version` stays too, but is not listed for that.
+  void RemoveBefore(Version version, std::vector<Version> retained_versions = {},
+                    std::optional<Version> resume_version = std::nullopt);
   // Removes that checkpoint although it is retained, unless a later one has it as an ancestor.
   void RemoveSurplusCopy(PartitionId partition, const wire::StateId& state);
   // Stops offering the checkpoints of `partition` after `version`. The files stay while they are
@@ -104,6 +116,7 @@ class CheckpointStore {
   // The arguments of RemoveBefore.
   Version removal_version_;
   std::vector<Version> retained_versions_;
+  std::optional<Version> resume_version_;
   std::map<Key, File> files_;
   std::map<uint64_t, Stream> streams_;  // By stream id.
 

@@ -14,8 +14,11 @@ constexpr Duration kMinChunkInterval = 2ms;
 constexpr int kChunksPerPacingPeriod = 100;
 constexpr int kWriterStartsPerPacingPeriod = 4;
 constexpr uint32_t kMaxUnansweredPollCount = 4;
-// These bound disk use and restore time, and how long undetected damage can stay in a chain.
-constexpr uint32_t kMaxIncrementCount = 30;
+// These bound disk use and restore time. A larger full file gets more increments, one for each
+// kFullBytesPerIncrement, so that the mean write rate does not grow with the age of the model.
+constexpr uint64_t kMinIncrementLimit = 30;
+constexpr uint64_t kMaxIncrementLimit = 360;
+constexpr uint64_t kFullBytesPerIncrement = 2 << 20;
 constexpr uint64_t kMaxIncrementsToFullRatio = 3;
 // Each chain ends at a random share of those limits, so that the writers, which all begin together,
 // write their full files at different checkpoints.
@@ -104,12 +107,14 @@ void CheckpointWriter::Reset() {
   request_.reset();
   stream_.reset();
   chain_.reset();
+  loaded_chain_.reset();
   sent_versions_.clear();
   own_files_.clear();
   own_checkpoint_version_ = Version();
 }
 
 TimePoint CheckpointWriter::Advance() {
+  if (!stream_ && !chain_ && !loaded_chain_) AdoptLoadedChain();
   if (!stream_ && request_) StartStream();
   if (!stream_) return kDistantFuture;
   const TimePoint now = environment_.GetTime();
@@ -158,13 +163,35 @@ bool CheckpointWriter::HasOwnCheckpoint(const Request& request) const {
 }
 
 bool CheckpointWriter::CanExtendChain(const Request& request) const {
-  return IsChainStoredOn(request.checkpoint_replicas) &&
-         chain_->state.version() < request.state->id.version() &&
-         chain_->increment_count < chain_->max_increment_count &&
-         chain_->increment_byte_count <= chain_->max_increment_byte_count;
+  if (!IsChainStoredOn(request.checkpoint_replicas) ||
+      chain_->state.version() >= request.state->id.version()) {
+    return false;
+  }
+  const CheckpointStore::ChainSize size =
+      store_.MeasureChain(environment_.topology().GetPartition(environment_.self()), chain_->state);
+  const uint64_t increment_limit =
+      std::clamp(size.full_bytes / kFullBytesPerIncrement, kMinIncrementLimit, kMaxIncrementLimit);
+  return size.increment_count < increment_limit * chain_->limit_percent / 100 &&
+         size.increment_bytes <=
+             kMaxIncrementsToFullRatio * size.full_bytes * chain_->limit_percent / 100;
+}
+
+uint32_t CheckpointWriter::DrawLimitPercent() {
+  return 100 - ScaleToRange(environment_.DrawRandomBits(), 101 - kMinLimitPercent);
+}
+
+void CheckpointWriter::AdoptLoadedChain() {
+  if (!replica_.is_open() || !replica_.newest()->is_from_local_checkpoint) return;
+  const ReplicaState& state = *replica_.newest();
+  const NodeId self = environment_.self();
+  const auto stream_id = store_.FindStreamId(environment_.topology().GetPartition(self), state.id);
+  if (!stream_id) return;
+  loaded_chain_ = {state.id, *stream_id, {self}, DrawLimitPercent()};
+  replica_.partition().CutIncrement(state.version());
 }
 
 void CheckpointWriter::StartStream() {
+  if (loaded_chain_) chain_ = std::exchange(loaded_chain_, std::nullopt);
   stream_ = {.id = environment_.DrawRandomBits(), .request = *std::exchange(request_, {}),
 .start_time = environment_.GetTime()};
   if (CanExtendChain(stream_->request)) stream_->parent = chain_->state;
@@ -190,7 +217,6 @@ void CheckpointWriter::SendChunk() {
       stream_->cursor);
   if (replica_.partition().is_corrupt()) return;  // The scrubber discards the replica.
   stream_->cursor = chunk.next_cursor;
-  stream_->byte_count += chunk.bytes.size();
   stream_->has_sent_last_chunk = chunk.is_last;
   for (const NodeId checkpoint_replica : stream_->request.checkpoint_replicas)
     stream_->awaited_checkpoint_replicas[checkpoint_replica] = 0;
@@ -226,16 +252,7 @@ void CheckpointWriter::EndStream() {
   if (!stream_->request.checkpoint_replicas.empty()) {
     AddOwnFile(stream_->request.state->version(), stream_->id);
   }
-  if (stream_->parent) {
-    ++chain_->increment_count;
-    chain_->increment_byte_count += stream_->byte_count;
-  } else {
-    const uint32_t percent =
-        100 - ScaleToRange(environment_.DrawRandomBits(), 101 - kMinLimitPercent);
-    chain_ = {.max_increment_count = kMaxIncrementCount * percent / 100,
-              .max_increment_byte_count =
-                  kMaxIncrementsToFullRatio * stream_->byte_count * percent / 100};
-  }
+  if (!stream_->parent) chain_ = {.limit_percent = DrawLimitPercent()};
   chain_->state = stream_->request.state->id;
   chain_->stream_id = stream_->id;
   chain_->checkpoint_replicas = std::move(stream_->request.checkpoint_replicas);

@@ -59,7 +59,6 @@ class CheckpointWriter {
     std::map<NodeId, uint32_t>
         awaited_checkpoint_replicas;  // With the count of unanswered polls in a row.
     uint64_t cursor = 0;
-    uint64_t byte_count = 0;
     bool has_sent_header = false;
     bool has_sent_last_chunk = false;
     TimePoint start_time;
@@ -71,10 +70,7 @@ class CheckpointWriter {
     wire::StateId state;
     uint64_t stream_id = 0;
     std::vector<NodeId> checkpoint_replicas;
-    uint32_t increment_count = 0;
-    uint32_t max_increment_count = 0;
-    uint64_t increment_byte_count = 0;
-    uint64_t max_increment_byte_count = 0;
+    uint32_t limit_percent = 0;  // The chain ends at this share of the limits.
     TimePoint end_time;
   };
 
@@ -88,6 +84,9 @@ class CheckpointWriter {
   // Whether the present replica has written the requested copies, or was loaded from the local one.
   bool HasOwnCheckpoint(const Request& request) const;
   bool CanExtendChain(const Request& request) const;
+  uint32_t DrawLimitPercent();
+  // Lets the next file be an increment, if the replica has just been loaded from the local disk.
+  void AdoptLoadedChain();
   void StartStream();
   TimePoint GetNextChunkTime() const;
   void SendChunk();
@@ -103,6 +102,7 @@ class CheckpointWriter {
   std::optional<Request> request_;
   std::optional<Stream> stream_;
   std::optional<Chain> chain_;
+  std::optional<Chain> loaded_chain_;  // It becomes chain_ when the first stream starts.
   std::set<Version> sent_versions_;
   std::map<Version, OwnFile> own_files_;
   Version own_checkpoint_version_;

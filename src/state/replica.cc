@@ -90,6 +90,7 @@ Status Replica::ComputeCatchUpSlice() {
 StateHandle Replica::FindCommitted(const wire::StateId& id) const {
   for (const UndoLogEntry& entry : std::views::reverse(undo_log_)) {
     if (entry.state->id == id) return entry.state;
+    if (entry.state->id.version() < id.version()) break;
   }
   return nullptr;
 }

@@ -1,12 +1,12 @@
 #include "state/state_source.h"
 
+#include "state/step_messages.h"
+
 namespace neurocut::state {
 namespace {
 
 // After a state transfer the reader computes its digest, which may delay its renewals of the lease.
 constexpr Duration kDigestTimePerConnection = 100ns;
-// Sending a larger one would block the node, so the reader copies the state instead.
-constexpr size_t kMaxRollbackDeltaBytes = 32 << 20;
 // A reply has several steps, so that a reader catches up although its round trip exceeds a step.
 constexpr size_t kMaxReplyBytes = 4 << 20;
 constexpr int kMaxLaterStepCount = 255;
@@ -21,19 +21,31 @@ bool StateSource::ExceedsMemoryLimit(const ReplicaState& state) {
              replica_.GetSpareMemoryBytes();
 }
 
-void StateSource::HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& request) {
-  replica_.CommitThrough(CommittedStateId(request.after()));
-  if (StateHandle state = replica_.FindCommitted(request.after())) {
-    const Duration retention = environment_.tuning().storage.state_retention_duration;
-    const Duration lag = replica_.GetLag(*state);
-    const Duration min_lag = std::min(lag, leases_[reader].min_lag);
-    if (lag - min_lag <= retention && !ExceedsMemoryLimit(*state)) {
-      leases_[reader] = {std::move(state), environment_.GetTime() + retention, true, min_lag};
-      return;
-    }
+bool StateSource::RenewDeltaLease(NodeId reader, const wire::StateId& after) {
+  replica_.CommitThrough(CommittedStateId(after));
+  StateHandle state = replica_.FindCommitted(after);
+  if (!state) return false;
+  const Duration retention = environment_.tuning().storage.state_retention_duration;
+  const Duration lag = replica_.GetLag(*state);
+  const Duration min_lag = std::min(lag, leases_[reader].min_lag);
+  if (lag - min_lag > retention || ExceedsMemoryLimit(*state)) {
     leases_.erase(reader);
+    return false;
   }
-  if (replica_.is_open() && replica_.newest()->id.version() > request.after().version()) {
+  leases_[reader] = {std::move(state), environment_.GetTime() + retention, true, min_lag};
+  return true;
+}
+
+void StateSource::HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& request) {
+  const bool is_local = reader == environment_.self();
+  if (!is_local && RenewDeltaLease(reader, request.after())) return;
+  // From the initial state, a transfer sends each changed cell once, and the log many times.
+  if (log_ != nullptr && !runtime::IsInitialState(request.after()) &&
+      log_->HandleDeltaRequest(reader, request)) {
+    return;
+  }
+  if (is_local ||
+      (replica_.is_open() && replica_.newest()->id.version() > request.after().version())) {
     wire::Envelope message;
     *message.mutable_delta_reply()->mutable_after() = request.after();
     environment_.Send(reader, message);
@@ -75,14 +87,9 @@ void StateSource::HandleStateTransferRequest(NodeId reader,
 size_t StateSource::FillStep(const ReplicaState& base, const ReplicaState& next,
                              wire::DeltaReply& reply) {
   *reply.mutable_after() = base.id;
-  const std::vector<std::string>& deltas = replica_.partition().GetDeltas(next.version());
-  size_t byte_count = 0;
-  for (const std::string& delta : deltas) byte_count += delta.size();
-  if (next.rollback_id && byte_count > kMaxRollbackDeltaBytes) return byte_count;
-  *reply.mutable_state() = next.id;
-  reply.set_digest(next.digest);
-  *reply.mutable_range_changes() = next.range_changes;
-  reply.mutable_deltas()->Assign(deltas.begin(), deltas.end());
+  const size_t byte_count = CountDeltaBytes(replica_, next);
+  if (next.rollback_id && byte_count > kMaxCopiedDeltaBytes) return byte_count;
+  CopyStep(replica_, base, next, reply);
   reply.set_is_newest(next.id == replica_.newest()->id);
   return byte_count;
 }

@@ -3,19 +3,21 @@
 #include <map>
 #include <optional>
 
+#include "state/delta_log.h"
 #include "state/replica.h"
 
 namespace neurocut::state {
 
-// Serves deltas and state transfers from memory to the nodes that copy this server's partition.
+// Serves deltas and state transfers to the nodes that copy this server's partition.
 class StateSource {
  public:
-  // The arguments must outlive this object.
-  StateSource(runtime::Environment& environment, Replica& replica)
-      : environment_(environment), replica_(replica) {}
+  // The arguments must outlive this object. `log`, which may be null, serves the deltas that the
+  // memory does not.
+  StateSource(runtime::Environment& environment, Replica& replica, DeltaLog* log = nullptr)
+      : environment_(environment), replica_(replica), log_(log) {}
 
-  // The reply waits until the replica has a state after the requested one. A reader that falls
-  // further behind is refused, and so is any reader whose old state takes too much memory.
+  // The reply waits until the replica has a state after the requested one. The memory is not
+  // held for a reader that falls further behind, or whose old state takes too much of it.
   void HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& request);
   void HandleStateTransferRequest(NodeId reader, const wire::StateTransferRequest& request);
 
@@ -32,12 +34,15 @@ class StateSource {
     Duration min_lag = Duration::max();  // Over the reader's delta requests since its transfer.
   };
 
+  // Returns false if the reader cannot be served from memory.
+  bool RenewDeltaLease(NodeId reader, const wire::StateId& after);
   bool ExceedsMemoryLimit(const ReplicaState& state);
   // Returns the bytes of the deltas. `reply` gets no state if they are too large to send.
   size_t FillStep(const ReplicaState& base, const ReplicaState& next, wire::DeltaReply& reply);
 
   runtime::Environment& environment_;
   Replica& replica_;
+  DeltaLog* const log_;
   std::map<NodeId, Lease> leases_;
 };
 

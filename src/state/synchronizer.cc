@@ -7,7 +7,7 @@
 namespace neurocut::state {
 
 Synchronizer::Synchronizer(runtime::Environment& environment, const model::Network& network,
-                           Replica& replica, const CheckpointStore& checkpoints,
+                           Replica& replica, const CheckpointStore& checkpoints, const DeltaLog& log,
                            ExportSource& exports, size_t thread_count,
                            std::function<bool()> check_replica,
                            std::function<void()> release_replica,
@@ -16,12 +16,14 @@ Synchronizer::Synchronizer(runtime::Environment& environment, const model::Netwo
       network_(network),
       replica_(replica),
       checkpoints_(checkpoints),
+      log_(log),
       exports_(exports),
       thread_count_(thread_count),
       check_replica_(std::move(check_replica)),
       release_replica_(std::move(release_replica)),
       report_progress_(std::move(report_progress)),
       on_loaded_(std::move(on_loaded)),
+      fetcher_(environment, replica, report_progress_),
       source_rotation_(environment.DrawRandomBits()) {}
 
 void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
@@ -29,6 +31,7 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
   if (desired_state.sync().is_restoring() &&
       (!was_restoring || desired_state_->state() != desired_state.state())) {
     transfer_.reset();
+    probe_.reset();
     retry_time_ = kDistantPast;
   }
   // A source that the coordinator has replaced may be unreachable, so its timeout is not awaited.
@@ -44,12 +47,9 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
     }
   }
   desired_state_ = desired_state;
-  if (desired_state.sync().is_in_view() || desired_state.sync().is_restoring())
-    is_following_ = false;
+  fetcher_.HandlePlan(desired_state.sync());
   if (!IsInView() || desired_state.sync().is_restoring()) committed_version_ = Version();
-  if (desired_state.sync().is_restoring()) {
-    copied_steps_.clear();
-  } else {
+  if (!desired_state.sync().is_restoring()) {
     ObserveCommittedVersion(Version(desired_state.state().version()));
   }
   if (replica_.FindCommitted(desired_state.state())) has_been_current_ = true;
@@ -63,9 +63,8 @@ bool Synchronizer::IsBehindView() const {
   return replica_.is_open() && replica_.newest()->version() < committed_version_;
 }
 
-bool Synchronizer::IsFollowing() const {
-  if (!IsInView()) return is_following_;
-  return IsBehindView() && has_been_current_ && !needs_transfer_ && !transfer_;
+bool Synchronizer::IsLagging() const {
+  return IsInView() && IsBehindView() && has_been_current_ && !fetcher_.has_failed() && !transfer_;
 }
 
 TimePoint Synchronizer::Advance() {
@@ -85,30 +84,24 @@ TimePoint Synchronizer::Advance() {
   if (retry_time_ != kDistantPast) {
     retry_time_ = kDistantPast;
     transfer_.reset();
-    is_following_ = false;
     ++source_rotation_;
   }
   if (desired_state_ && !ChooseRequest()) return environment_.GetTime();
-  return retry_time_ == kDistantPast ? kDistantFuture : retry_time_;
+  if (transfer_) return retry_time_;
+  if (probe_ && probe_->deadline() > environment_.GetTime()) return probe_->deadline();
+  return fetcher_.Advance(replica_.is_open() && desired_state_ &&
+                          !desired_state_->sync().is_restoring() &&
+                          (!IsInView() || IsBehindView()));
 }
 
 bool Synchronizer::ChooseRequest() {
   const wire::DesiredState& desired_state = *desired_state_;
   const bool has_sources = !desired_state.sync().sources().empty();
   if (!desired_state.sync().is_restoring()) {
-    if (!has_sources) return true;
-    if (!replica_.is_open() || needs_transfer_) {
-      // In the view, further training passes would keep the check from ending.
-      if (!desired_state.sync().is_in_view() && !check_replica_()) return false;
-      // Loading the file verifies it. After a peer's copy, CheckpointWriter would write it again.
-      const bool is_local = HasLocalCheckpoint(desired_state.state()) &&
-                            !std::exchange(has_tried_local_checkpoint_, true);
-      StartTransfer(is_local ? environment_.self() : ChooseSource(desired_state.sync().sources()),
-                    is_local);
-    } else if ((!IsInView() || IsBehindView()) && copied_steps_.empty() &&
-               !replica_.is_catching_up()) {
-      RequestDelta();
-    }
+    if (!has_sources || (replica_.is_open() && !fetcher_.has_failed())) return true;
+    // In the view, further training passes would keep the check from ending.
+    if (!desired_state.sync().is_in_view() && !check_replica_()) return false;
+    ChooseTransfer();
     return true;
   }
   if (desired_state.sync().is_in_view() ||
@@ -123,13 +116,37 @@ bool Synchronizer::ChooseRequest() {
   if (runtime::IsInitialState(desired_state.state())) {
     LoadInitialNetwork();
   } else if (std::ranges::count(checkpoint_replicas, environment_.self().value()) != 0) {
-    StartTransfer(environment_.self(), true);
+    StartTransfer(environment_.self(), &desired_state.state());
   } else if (has_sources) {
-    StartTransfer(ChooseSource(desired_state.sync().sources()), false);
+    StartTransfer(ChooseSource(desired_state.sync().sources()));
   } else if (!checkpoint_replicas.empty()) {
-    StartTransfer(ChooseSource(checkpoint_replicas), true);
+    StartTransfer(ChooseSource(checkpoint_replicas), &desired_state.state());
   }
   return true;
+}
+
+void Synchronizer::ChooseTransfer() {
+  const wire::DesiredState& desired_state = *desired_state_;
+  const NodeId self = environment_.self();
+  // Loading the file verifies it. After a peer's copy, CheckpointWriter would write it again.
+  if (HasLocalCheckpoint(desired_state.state()) &&
+      !std::exchange(has_tried_local_checkpoint_, true)) {
+    return StartTransfer(self, &desired_state.state());
+  }
+  if (may_resume_ && !probe_ && runtime::IsInitialState(replica_.newest()->id)) {
+    if (const auto state = checkpoints_.FindNewestState(environment_.topology().GetPartition(self))) {
+      probe_.emplace(environment_, *state,
+                     log_.FindLastState(Version(state->version())).value_or(*state));
+    }
+  }
+  const auto result =
+      may_resume_ && probe_ ? probe_->Advance(desired_state) : ResumeProbe::Result::kRefused;
+  if (result == ResumeProbe::Result::kConfirmed) {
+    StartTransfer(self, &probe_->checkpoint());
+  } else if (result == ResumeProbe::Result::kRefused) {
+    probe_.reset();
+    StartTransfer(ChooseSource(desired_state.sync().sources()));
+  }
 }
 
 bool Synchronizer::HasLocalCheckpoint(const wire::StateId& state) const {
@@ -149,10 +166,14 @@ void Synchronizer::LoadInitialNetwork() {
 void Synchronizer::StartLoading() {
   release_replica_();
   export_scanner_.reset();
-  if (replica_.is_open()) unfinished_partition_ = replica_.Close();
+  if (replica_.is_open()) {
+    unfinished_partition_ = replica_.Close();
+    may_resume_ = false;
+  }
   transfer_.reset();
-  copied_steps_.clear();
-  is_following_ = has_been_current_ = false;
+  probe_.reset();
+  fetcher_.Reset();
+  has_been_current_ = false;
   is_job_running_ = true;
   const runtime::Topology& topology = environment_.topology();
   runtime::RunJobWithResult(
@@ -181,83 +202,35 @@ void Synchronizer::StartLoading() {
                                                      std::move(loaded->range_digests)});
         exports_.ResumeLeases();
         is_job_running_ = false;
-        needs_transfer_ = false;
         retry_time_ = kDistantPast;
         desired_state_.reset();  // It may be as old as the job.
         report_progress_();
       });
 }
 
-void Synchronizer::RequestDelta() {
-  wire::Envelope message;
-  *message.mutable_delta_request()->mutable_after() = replica_.newest()->id;
-  environment_.Send(ChooseSource(desired_state_->sync().sources()), message);
-  // Outside the view, the source may have to wait for the next step.
-  const runtime::Tuning& tuning = environment_.tuning();
-  retry_time_ =
-      environment_.GetTime() + (IsInView() ? tuning.pause_timeout : tuning.GetReplyTimeout());
-}
-
-void Synchronizer::HandleDeltaReply(const wire::DeltaReply& reply) {
-  if (!replica_.is_open() || transfer_ || !copied_steps_.empty()) return;
-  retry_time_ = kDistantPast;
-  copied_steps_.push_back(reply);
-  auto& later_steps = *copied_steps_.front().mutable_later_steps();
-  for (wire::DeltaReply& step : later_steps) copied_steps_.push_back(std::move(step));
-  later_steps.Clear();
+void Synchronizer::HandleDeltaReply(wire::DeltaReply& reply) {
+  if (!replica_.is_open() || transfer_) return;
+  if (probe_) probe_->HandleReply(reply);
+  fetcher_.HandleReply(reply);
 }
 
 bool Synchronizer::ComputeSlice() {
-  if (!replica_.is_catching_up()) {
-    if (copied_steps_.empty()) return false;
-    StageNextStep();
-  } else if (const Status status = replica_.ComputeCatchUpSlice(); !status.ok()) {
-    // Either end may be corrupt, and a state transfer is verified as a whole.
-    environment_.Log(runtime::Severity::kWarning, GetMessage(status));
-    RequireTransfer();
-  } else if (IsInView() && !replica_.is_catching_up()) {
-    report_progress_();
-  }
-  return true;
+  const bool has_computed = fetcher_.ComputeSlice();
+  has_been_current_ |= fetcher_.IsFollowing();
+  return has_computed;
 }
 
-void Synchronizer::StageNextStep() {
-  const wire::DeltaReply& step = copied_steps_.front();
-  if (step.has_state() && replica_.FindCommitted(step.state())) {
-    if (copied_steps_.size() == 1 && !IsInView()) {
-      if (step.is_newest() && !is_following_) report_progress_();
-      is_following_ = step.is_newest();
-      has_been_current_ |= is_following_;
-    }
-    return copied_steps_.pop_front();
-  }
-  if (step.after() != replica_.newest()->id) return copied_steps_.clear();
-  if (!step.has_state()) return RequireTransfer();
-  if (step.state().version() <= step.after().version()) return copied_steps_.clear();
-  // The owners' own deltas may have arrived meanwhile.
-  if (!replica_.prepared() || replica_.prepared()->id.attempt() != step.state().attempt() ||
-      replica_.prepared()->id.version() > step.state().version()) {
-    replica_.Prepare({step.state(), step.digest(), step.range_changes()},
-                     {step.deltas().begin(), step.deltas().end()});
-  }
-  replica_.StartCommit(CommittedStateId(step.state()));
-}
-
-void Synchronizer::RequireTransfer() {
-  copied_steps_.clear();
-  needs_transfer_ = true;
-  is_following_ = false;
-  if (IsInView()) report_progress_();
-}
-
-void Synchronizer::StartTransfer(NodeId source, bool reads_checkpoint) {
-  needs_transfer_ = false;
+void Synchronizer::StartTransfer(NodeId source, const wire::StateId* checkpoint) {
+  fetcher_.Reset();
+  may_resume_ = false;
   transfer_ = {source};
   wire::StateTransferRequest& request = *transfer_->request.mutable_state_transfer_request();
   request.set_transfer_id(environment_.DrawRandomBits());
   request.set_partition(environment_.topology().GetPartition(environment_.self()).value());
-  request.set_reads_checkpoint(reads_checkpoint);
-  if (desired_state_->sync().is_restoring() || reads_checkpoint) {
+  request.set_reads_checkpoint(checkpoint != nullptr);
+  if (checkpoint != nullptr) {
+    *request.mutable_state() = *checkpoint;
+  } else if (desired_state_->sync().is_restoring()) {
     *request.mutable_state() = desired_state_->state();
   }
   SendTransferRequest();
@@ -291,7 +264,7 @@ void Synchronizer::HandleStateTransferReply(const wire::StateTransferReply& repl
     exports_.SuspendLeases();
     newest_written_version_ = replica_.newest()->version();
     unfinished_partition_ = replica_.Close();
-    copied_steps_.clear();
+    fetcher_.Reset();
     has_been_current_ = false;
   }
   // A source that has restored the snapshot of a rollback omits the cells that only the undone
@@ -381,6 +354,10 @@ void Synchronizer::VerifyTransfer(ReplicaState state) {
                        .digest = state.digest,
                        .range_digests = std::move(restored.range_digests),
                        .is_from_local_checkpoint = transfer.source == environment_.self()});
+        if (probe_ && probe_->checkpoint() == state.id) {
+          fetcher_.Reset(Version(probe_->last_state().version()));
+        }
+        probe_.reset();
         exports_.ResumeLeases();
         if (desired_state_ && desired_state_->sync().is_restoring()) desired_state_.reset();
         report_progress_();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -9,8 +8,11 @@
 
 #include "model/network.h"
 #include "state/checkpoint_store.h"
+#include "state/delta_fetcher.h"
+#include "state/delta_log.h"
 #include "state/export_source.h"
 #include "state/replica.h"
+#include "state/resume_probe.h"
 
 namespace neurocut::state {
 
@@ -24,18 +26,20 @@ class Synchronizer {
   // The memory is overwritten only after `check_replica`, which is Scrubber::CheckBeforeOverwrite.
   // `on_loaded`, if set, is called after each load of the initial network.
   Synchronizer(runtime::Environment& environment, const model::Network& network, Replica& replica,
-               const CheckpointStore& checkpoints, ExportSource& exports, size_t thread_count,
+               const CheckpointStore& checkpoints, const DeltaLog& log, ExportSource& exports,
+ size_t thread_count,
                std::function<bool()> check_replica, std::function<void()> release_replica,
                std::function<void()> report_progress, std::function<void()> on_loaded);
 
-  // See wire::SyncStatus.is_following.
-  bool IsFollowing() const;
+  // See wire::SyncStatus.
+  bool IsFollowing() const { return fetcher_.IsFollowing(); }
+  bool IsLagging() const;
 
   // `version` is that of a committed state which the view holds.
   void ObserveCommittedVersion(Version version);
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
-  void HandleDeltaReply(const wire::DeltaReply& reply);
+  void HandleDeltaReply(wire::DeltaReply& reply);
   void HandleStateTransferReply(const wire::StateTransferReply& reply);
   TimePoint Advance();
   // Applies a part of a committed step. Returns false if there was none.
@@ -58,13 +62,13 @@ class Synchronizer {
   void StartLoading();
   // Returns false if it must be called again at once, to continue the check of the replica.
   bool ChooseRequest();
+  // Starts the transfer that a replica needs outside a restore, once it knows from where.
+  void ChooseTransfer();
   bool HasLocalCheckpoint(const wire::StateId& state) const;
-  void RequestDelta();
   bool IsInView() const { return desired_state_ && desired_state_->sync().is_in_view(); }
   bool IsBehindView() const;
-  void StageNextStep();
-  void RequireTransfer();
-  void StartTransfer(NodeId source, bool reads_checkpoint);
+  // Reads the source's memory unless `checkpoint` is set.
+  void StartTransfer(NodeId source, const wire::StateId* checkpoint = nullptr);
   void SendTransferRequest();
   void FailTransfer();
   void VerifyTransfer(ReplicaState state);
@@ -78,6 +82,7 @@ class Synchronizer {
   const model::Network& network_;
   Replica& replica_;
   const CheckpointStore& checkpoints_;
+  const DeltaLog& log_;
   ExportSource& exports_;
   size_t thread_count_;
   std::function<bool()> check_replica_;
@@ -85,6 +90,7 @@ class Synchronizer {
   std::function<void()> report_progress_;
   std::function<void()> on_loaded_;
 
+  DeltaFetcher fetcher_;
   std::optional<wire::DesiredState> desired_state_;
   bool is_job_running_ = false;
   // The partition while the replica is closed and no job has it. It may mix several versions.
@@ -101,14 +107,14 @@ class Synchronizer {
   bool has_rejected_copy_ = false;  // Since the last correct one.
   // Outside a restore each process tries that once, because its disk may hang.
   bool has_tried_local_checkpoint_ = false;
-  bool needs_transfer_ = false;
-  bool is_following_ = false;  // Outside the view.
+  // Until the first transfer or reload. After a memory error, the own files may be its cause.
+  bool may_resume_ = true;
+  std::optional<ResumeProbe> probe_;  // Until its result, or the end of the load that it confirms.
   // Whether the open replica has been up to date. A restarted server is not merely lagging.
   bool has_been_current_ = false;
   Version committed_version_;                  // The newest that the view is known to hold.
-  std::deque<wire::DeltaReply> copied_steps_;  // Of one reply, until they are applied.
   uint64_t source_rotation_;
-  // A request is outstanding, or has failed, until then.
+  // A request of a transfer is outstanding, or has failed, until then.
   TimePoint retry_time_ = kDistantPast;
 };
 

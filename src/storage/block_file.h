@@ -27,6 +27,7 @@ enum class BlockType : uint32_t {
   kArchiveManifest = 9,
   kStepFileHeader = 10,
   kArchivedStep = 11,
+  kDeltaLogStep = 12,
   kRecordId = 20,
   kLostCommit = 21,
 };

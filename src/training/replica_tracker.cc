@@ -84,7 +84,10 @@ void ReplicaTracker::HandleStatus(NodeId server, wire::ServerStatus status) {
   if (view_.Contains(server) && entry.status.sync().has_missing_state() &&
       Version(entry.status.sync().missing_state().version()) >= entry.join_version &&
       entry.status.sync().missing_state().version() <= state_.version()) {
-    if (entry.status.sync().is_following() && HasCurrentPeer(server)) return StartLag(server);
+    const wire::SyncStatus& sync = entry.status.sync();
+    if ((sync.is_following() || sync.is_lagging()) && HasCurrentPeer(server)) {
+      return StartLag(server);
+    }
     Exclude({server}, "it does not hold the committed state");
   }
 }

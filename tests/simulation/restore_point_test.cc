@@ -1,4 +1,5 @@
 // A snapshot command or a rollback deletes and stops nothing that it was not asked to.
+#include "roles/server_node.h"
 #include "tests/simulation/admin_scenario.h"
 
 namespace neurocut::simulation {
@@ -109,18 +110,8 @@ TEST(RestorePointTest, SecondRollbackStartsAfterTheOldValuesOfTheFirstAreFreed) 
     const wire::StateId first_base = GetHead(run).state();
     admin.Commit(MakeRollback(run.model->settings().initial_version.value()));
     admin.Commit(MakeRollback(snapshot.version()));
-    // A server sends the delta after a state for as long as it holds that state.
-    std::optional<bool> holds_first_base;
-    run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
-      if (message.has_delta_reply()) holds_first_base = message.delta_reply().has_state();
-      return !message.has_delta_reply();
-    });
-    wire::Envelope message;
-    *message.mutable_delta_request()->mutable_after() = first_base;
-    run.cluster.Deliver(NodeId(1), NodeId(0), message);
-    run.scheduler.RunFor(100ms);
-    run.cluster.set_interceptor({});
-    EXPECT_EQ(holds_first_base, false);
+    auto& server = static_cast<roles::ServerNode&>(run.cluster.GetNode(NodeId(0)));
+    EXPECT_EQ(server.replica().FindCommitted(first_base), nullptr);
     admin.FinishRequests();
   };
   RunScenario({.partition_count = 1}, scenario, 1, MakeSmallModel);
