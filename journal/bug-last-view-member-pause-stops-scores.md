@@ -16,3 +16,7 @@ Repeated failures then only move the batch to the end of the queue.
 **Cost.** If the last server has really failed, the next attempt starts after 3 s instead of 1.2 s. A batch that blocks its servers for seconds, but not for ever, is deferred and never refused.
 
 **Not fixed.** Restarts of every replica [still look like a batch that crashes its servers](bug-group-restarts-count-against-a-batch.md).
+
+**The test held for few seeds.** A change of the simulation's schedule made `PausesInTurnStopNeitherScoresNorTheBatch` fail, and it passed for only 3 of 8 seeds.
+The peers' reports of silent links outlast a pause, so the awaited server was removed 30 ms after it woke. With a grace period of one link timeout, 10 of 12 passed.
+During the pause, those reports also made the returned servers count as disconnected, which ended the wait. With them kept, 24 of 24 passed.

@@ -77,6 +77,10 @@ void ReplicaTracker::HandleStatus(NodeId server, wire::ServerStatus status) {
   } else if (status.timestamp().time_ns() < entry.status.timestamp().time_ns()) {
     return;
   }
+  if (status.timestamp().incarnation() == entry.status.timestamp().incarnation() &&
+      IsSilent(server)) {
+    entry.pause_end_time = environment_.GetTime();
+  }
   entry.status = std::move(status);
   entry.status_time = environment_.GetTime();
   if (entry.status.has_state()) ConfirmVersion(server, Version(entry.status.state().version()));
@@ -217,15 +221,23 @@ void ReplicaTracker::Exclude(const std::vector<NodeId>& servers, std::string_vie
                                runtime::DescribeNodes(environment_.topology(), excluded), reason));
 }
 
+bool ReplicaTracker::IsSilent(NodeId server) const {
+  const runtime::Tuning& tuning = environment_.tuning();
+  return environment_.GetTime() - servers_[server.value()].status_time >
+         tuning.GetStatusInterval(environment_.topology()) + tuning.link_timeout;
+}
+
 bool ReplicaTracker::IsPauseAwaited(NodeId server) const {
   const runtime::Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(server);
   const runtime::Tuning& tuning = environment_.tuning();
-  const Duration silence = environment_.GetTime() - servers_[server.value()].status_time;
-  return view_.Contains(server) && member_counts_[partition.value()] == 1 &&
-         !returned_servers_.ListGroupMembers(topology, partition).empty() &&
-         silence > tuning.GetStatusInterval(topology) + tuning.link_timeout &&
-         silence < tuning.replica_wait_timeout;
+  const Server& entry = servers_[server.value()];
+  const TimePoint now = environment_.GetTime();
+  if (!view_.Contains(server) || member_counts_[partition.value()] != 1) return false;
+  // Its peers' reports of silent links outlast the pause.
+  if (now < entry.pause_end_time + tuning.link_timeout) return true;
+  return !returned_servers_.ListGroupMembers(topology, partition).empty() && IsSilent(server) &&
+         now - entry.status_time < tuning.replica_wait_timeout;
 }
 
 void ReplicaTracker::ExcludeUnreachableServers() {
@@ -308,7 +320,16 @@ void ReplicaTracker::AdmitServers() {
 }
 
 void ReplicaTracker::ChooseReturnedServers() {
+  const runtime::Topology& topology = environment_.topology();
+  // Their links to a paused member are silent, which makes them count as disconnected.
+  std::vector<NodeId> kept_servers = returned_servers_.ListServers();
+  std::erase_if(kept_servers, [&](NodeId server) {
+    return FindStatus(server) == nullptr || !HoldsState(server) ||
+           std::ranges::none_of(view_.ListGroupMembers(topology, topology.GetPartition(server)),
+                                [this](NodeId member) { return IsPauseAwaited(member); });
+  });
   returned_servers_ = {};
+  for (const NodeId server : kept_servers) returned_servers_.Insert(server);
   for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
     if (!view_.Contains(server) && IsConnected(server) && HoldsState(server) &&
         IsDueToReturn(server)) {

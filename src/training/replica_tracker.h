@@ -113,6 +113,7 @@ class ReplicaTracker {
     std::optional<Lag> lag;            // Only in the view.
     wire::ServerStatus status;
     TimePoint status_time = kDistantPast;
+    TimePoint pause_end_time = kDistantPast;  // Of the last status that ended a silence.
     Version first_report_version;  // Of state() when the present process first reported.
     Version join_version;          // It has held every state since this one.
     bool is_excluded_since_commit = false;
@@ -133,6 +134,8 @@ class ReplicaTracker {
   // Whether the attempt waits for this silent server, because its group has no other in the view,
   // and a returned server scores meanwhile.
   bool IsPauseAwaited(NodeId server) const;
+  // Whether its next status is overdue by more than a link may stall.
+  bool IsSilent(NodeId server) const;
   bool IsAdmissible(NodeId server) const;
   bool IsDueToReturn(NodeId server) const;
   void Insert(NodeId server);
