@@ -19,9 +19,9 @@ ServerStorage::ServerStorage(runtime::Environment& environment, const model::Net
       export_source_(environment, replica),
       checkpoint_store_(environment, checkpoints, callbacks.request_status),
       synchronizer_(
-          environment, network, replica, checkpoint_store_, delta_log_, export_source_, thread_count,
-          [this] { return scrubber_.CheckBeforeOverwrite(); }, [this] { ReleaseReplica(); },
-          callbacks.request_status, callbacks.on_loaded),
+          environment, network, replica, checkpoint_store_, delta_log_, export_source_,
+          thread_count, [this] { return scrubber_.CheckBeforeOverwrite(); },
+          [this] { ReleaseReplica(); }, callbacks.request_status, callbacks.on_loaded),
       checkpoint_writer_(environment, replica, checkpoint_store_),
       snapshot_copier_(environment, checkpoint_store_),
       rollback_(environment, network, replica, callbacks.request_status),
@@ -64,7 +64,7 @@ void ServerStorage::HandleDesiredState(const wire::DesiredState& desired_state) 
   synchronizer_.HandleDesiredState(desired_state);
   state::CheckpointRetention retention(desired_state.retention());
   checkpoint_store_.RemoveBefore(retention.first_version, std::move(retention.earlier_versions),
- FindResumeVersion(desired_state));
+                                 FindResumeVersion(desired_state));
   for (const wire::CheckpointLocation& copy : desired_state.storage().surplus_snapshots()) {
     checkpoint_store_.RemoveSurplusCopy(PartitionId(copy.partition()), copy.state());
   }
@@ -111,7 +111,7 @@ void ServerStorage::DiscardExpiredStates() {
 TimePoint ServerStorage::AdvanceTransfers() {
   state_source_.Advance();
   return std::min({synchronizer_.Advance(), checkpoint_writer_.Advance(),
- delta_log_.Advance(/*is_suspended=*/checkpoint_store_.has_disk_error())});
+                   delta_log_.Advance(/*is_suspended=*/checkpoint_store_.has_disk_error())});
 }
 
 void ServerStorage::ReleaseReplica() {

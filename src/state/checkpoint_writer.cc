@@ -143,7 +143,8 @@ TimePoint CheckpointWriter::GetNextChunkTime() const {
   const TimePoint start_time =
       stream_->start_time + writer_index_ * pacing_period_ / kWriterStartsPerPacingPeriod;
   if (stream_->send_time < start_time) return std::max(earliest_time, start_time);
-  const double period_count = ToSeconds(stream_->send_time - start_time) / ToSeconds(pacing_period_);
+  const double period_count =
+      ToSeconds(stream_->send_time - start_time) / ToSeconds(pacing_period_);
   const auto interval = std::chrono::duration_cast<Duration>(
       pacing_period_ / kChunksPerPacingPeriod * std::exp2(-period_count));
   return std::max(earliest_time, stream_->send_time + interval);
@@ -192,8 +193,9 @@ void CheckpointWriter::AdoptLoadedChain() {
 
 void CheckpointWriter::StartStream() {
   if (loaded_chain_) chain_ = std::exchange(loaded_chain_, std::nullopt);
-  stream_ = {.id = environment_.DrawRandomBits(), .request = *std::exchange(request_, {}),
-.start_time = environment_.GetTime()};
+  stream_ = {.id = environment_.DrawRandomBits(),
+             .request = *std::exchange(request_, {}),
+             .start_time = environment_.GetTime()};
   if (CanExtendChain(stream_->request)) stream_->parent = chain_->state;
   replica_.partition().CutIncrement(stream_->request.state->version());
 }

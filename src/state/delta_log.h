@@ -16,8 +16,8 @@ namespace neurocut::state {
 // The replica's recent committed steps on this server's disk. A peer that has been absent reads
 // them instead of the whole state, and so does this server after a restart.
 //
-// The log is one contiguous chain of steps with a bounded size. Nothing waits for it: if a step does
-// not continue the chain, or the disk fails or hangs, the log starts again.
+// The log is one contiguous chain of steps with a bounded size. Nothing waits for it: if a step
+// does not continue the chain, or the disk fails or hangs, the log starts again.
 class DeltaLog {
  public:
   // The arguments must outlive this object.
@@ -64,7 +64,7 @@ class DeltaLog {
 
   // By base version, the size. A file ends where the next begins, and the last at written_state_.
   std::map<Version, uint64_t> files_;
-  uint64_t file_bytes_ = 0;  // The sum of files_.
+  uint64_t file_bytes_ = 0;                  // The sum of files_.
   uint64_t space_limit_bytes_ = UINT64_MAX;  // From the free space after the last write.
   wire::StateId written_state_;
   bool can_extend_last_file_ = false;

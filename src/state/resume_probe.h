@@ -6,8 +6,8 @@
 namespace neurocut::state {
 
 // Finds out whether a restarted server can resume from its own checkpoint and delta log, before it
-// spends the time to load them: some peer must have the step after their last state. That also shows
-// that the cluster has not left their history.
+// spends the time to load them: some peer must have the step after their last state. That also
+// shows that the cluster has not left their history.
 class ResumeProbe {
  public:
   enum class Result { kPending, kConfirmed, kRefused };

@@ -7,8 +7,8 @@
 namespace neurocut::state {
 
 Synchronizer::Synchronizer(runtime::Environment& environment, const model::Network& network,
-                           Replica& replica, const CheckpointStore& checkpoints, const DeltaLog& log,
-                           ExportSource& exports, size_t thread_count,
+                           Replica& replica, const CheckpointStore& checkpoints,
+                           const DeltaLog& log, ExportSource& exports, size_t thread_count,
                            std::function<bool()> check_replica,
                            std::function<void()> release_replica,
                            std::function<void()> report_progress, std::function<void()> on_loaded)
@@ -134,7 +134,8 @@ void Synchronizer::ChooseTransfer() {
     return StartTransfer(self, &desired_state.state());
   }
   if (may_resume_ && !probe_ && runtime::IsInitialState(replica_.newest()->id)) {
-    if (const auto state = checkpoints_.FindNewestState(environment_.topology().GetPartition(self))) {
+    if (const auto state =
+            checkpoints_.FindNewestState(environment_.topology().GetPartition(self))) {
       probe_.emplace(environment_, *state,
                      log_.FindLastState(Version(state->version())).value_or(*state));
     }

@@ -27,9 +27,9 @@ class Synchronizer {
   // `on_loaded`, if set, is called after each load of the initial network.
   Synchronizer(runtime::Environment& environment, const model::Network& network, Replica& replica,
                const CheckpointStore& checkpoints, const DeltaLog& log, ExportSource& exports,
- size_t thread_count,
-               std::function<bool()> check_replica, std::function<void()> release_replica,
-               std::function<void()> report_progress, std::function<void()> on_loaded);
+               size_t thread_count, std::function<bool()> check_replica,
+               std::function<void()> release_replica, std::function<void()> report_progress,
+               std::function<void()> on_loaded);
 
   // See wire::SyncStatus.
   bool IsFollowing() const { return fetcher_.IsFollowing(); }
@@ -112,7 +112,7 @@ class Synchronizer {
   std::optional<ResumeProbe> probe_;  // Until its result, or the end of the load that it confirms.
   // Whether the open replica has been up to date. A restarted server is not merely lagging.
   bool has_been_current_ = false;
-  Version committed_version_;                  // The newest that the view is known to hold.
+  Version committed_version_;  // The newest that the view is known to hold.
   uint64_t source_rotation_;
   // A request of a transfer is outstanding, or has failed, until then.
   TimePoint retry_time_ = kDistantPast;

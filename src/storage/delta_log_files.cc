@@ -53,7 +53,7 @@ StatusOr<DeltaLogListing> ScanDeltaLog(runtime::Directory& directory, PartitionI
     const std::string name = GetDeltaLogName(partition, base_version);
     std::vector<wire::DeltaReply> steps;
     // The end of the file reads as a damaged block.
-    const Status status = ReadSteps(directory, name, Version(UINT64_MAX), steps);
+    Status status = ReadSteps(directory, name, Version(UINT64_MAX), steps);
     if (absl::IsUnimplemented(status)) return status;
     if (!steps.empty() && Version(steps.front().after().version()) == base_version) {
       listing.last_state = steps.back().state();
@@ -70,9 +70,10 @@ StatusOr<std::vector<wire::DeltaReply>> ReadDeltaLogSteps(runtime::Directory& di
                                                           const wire::StateId& after,
                                                           Version end_version) {
   std::vector<wire::DeltaReply> steps;
-  const Status status = ReadSteps(directory, name, end_version, steps);
-  std::erase_if(
-      steps, [&](const wire::DeltaReply& step) { return step.state().version() <= after.version(); });
+  Status status = ReadSteps(directory, name, end_version, steps);
+  std::erase_if(steps, [&](const wire::DeltaReply& step) {
+    return step.state().version() <= after.version();
+  });
   if (steps.empty() && !status.ok()) return status;
   if (!steps.empty() && steps.front().after() != after) steps.clear();
   return steps;

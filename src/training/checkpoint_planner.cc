@@ -77,13 +77,15 @@ void CheckpointPlanner::UpdateWriters() {
   }
 }
 
-bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state, bool counts_busy_writers) const {
+bool CheckpointPlanner::IsMissingOnHealthyServer(const wire::StateId& state,
+                                                 bool counts_busy_writers) const {
   if (runtime::IsInitialState(state)) return false;
   for (PartitionId partition; partition.value() < environment_.topology().partition_count;
        partition = partition.GetNext()) {
     for (const NodeId writer : writers_[partition.value()]) {
       if (HasWorkingDisk(writer) && !inventory_.HoldsCheckpoint(writer, partition, state) &&
-(counts_busy_writers || !replicas_.FindStatus(writer)->storage().is_writing_checkpoint())) {
+          (counts_busy_writers ||
+           !replicas_.FindStatus(writer)->storage().is_writing_checkpoint())) {
         return true;
       }
     }
@@ -210,10 +212,12 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
       inventory_.ListUnderReplicated(target_->state());
   if (is_target_committed_) {
     // A copy that was lost with a disk is replaced at once, by a checkpoint of the present state.
-    if (Version(target_->version()) < requested_version_ || (has_settled && !under_replicated.empty())) {
+    if (Version(target_->version()) < requested_version_ ||
+        (has_settled && !under_replicated.empty())) {
       StartCheckpoint(head, /*is_paced=*/false);
     } else if (now - target_time_ >= interval_ ||
-        (has_settled && IsMissingOnHealthyServer(target_->state(), /*counts_busy_writers=*/false))) {
+               (has_settled &&
+                IsMissingOnHealthyServer(target_->state(), /*counts_busy_writers=*/false))) {
       StartCheckpoint(head, /*is_paced=*/true);
     }
     return;
@@ -321,8 +325,10 @@ void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
   const std::vector<NodeId>& members = writers_[partition.value()];
   if (has_target && is_target_paced_) {
     wire::StoragePlan& plan = *desired_state.mutable_storage();
-    plan.set_pacing_period_ms(std::min(interval_ / kPacingPeriodsPerInterval, kMaxPacingPeriod) / 1ms);
-    plan.set_writer_index((std::ranges::lower_bound(members, server) - members.begin()) % kWriterCount);
+    plan.set_pacing_period_ms(std::min(interval_ / kPacingPeriodsPerInterval, kMaxPacingPeriod) /
+                              1ms);
+    plan.set_writer_index((std::ranges::lower_bound(members, server) - members.begin()) %
+                          kWriterCount);
   }
   if (members.empty() || members.front() != server) return;
   for (const NodeId remote_replica : ChooseRemoteReplicas(members)) {

@@ -114,8 +114,8 @@ class ReplicaTracker {
     wire::ServerStatus status;
     TimePoint status_time = kDistantPast;
     TimePoint pause_end_time = kDistantPast;  // Of the last status that ended a silence.
-    Version first_report_version;  // Of state() when the present process first reported.
-    Version join_version;          // It has held every state since this one.
+    Version first_report_version;             // Of state() when the present process first reported.
+    Version join_version;                     // It has held every state since this one.
     bool is_excluded_since_commit = false;
     TimePoint exclusion_time = kDistantPast;
     Duration admission_delay{};

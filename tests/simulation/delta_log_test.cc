@@ -90,8 +90,8 @@ void ExpectReturn(Simulation& run, Duration absence) {
 void RunPastCheckpoint(Simulation& run) {
   const wire::Decision& decision = run.cluster.decision();
   const uint64_t version = decision.record().version();
-  EXPECT_TRUE(
-      run.scheduler.RunUntil([&] { return decision.record().checkpoint().version() > version; }, 5s));
+  EXPECT_TRUE(run.scheduler.RunUntil(
+      [&] { return decision.record().checkpoint().version() > version; }, 5s));
   run.scheduler.RunFor(1500ms);
 }
 

@@ -113,7 +113,8 @@ TEST_F(DeltaLogFilesTest, RepeatedStepIsNotReturned) {
 
 TEST_F(DeltaLogFilesTest, ScanRemovesMisnamedFilesAndThoseOfOtherPartitions) {
   ASSERT_TRUE(disk_.RenameFile(last_name_, GetDeltaLogName(kPartition, Version(18))).ok());
-  ASSERT_TRUE(DeltaLogWriter(disk_, PartitionId(4)).AppendSteps(Version(16), MakeSteps(16, 18)).ok());
+  ASSERT_TRUE(
+      DeltaLogWriter(disk_, PartitionId(4)).AppendSteps(Version(16), MakeSteps(16, 18)).ok());
   EXPECT_EQ(FollowLog(disk_, 10), 16);
   EXPECT_THAT(disk_.ListFiles().value(), ElementsAre(first_name_));
 }
@@ -132,8 +133,9 @@ TEST(DeltaLogCrashTest, PowerLossAtEveryWriteLeavesOnlyCorrectSteps) {
     const DeltaLogListing listing = ScanDeltaLog(disk, kPartition).value();
     if (listing.byte_counts.empty()) return;
     const uint64_t version = listing.last_state.version();
-    ASSERT_TRUE(
-        DeltaLogWriter(disk, kPartition).AppendSteps(Version(version), MakeSteps(version, 30)).ok());
+    ASSERT_TRUE(DeltaLogWriter(disk, kPartition)
+                    .AppendSteps(Version(version), MakeSteps(version, 30))
+                    .ok());
     EXPECT_EQ(FollowLog(disk, version), 30);
   });
   EXPECT_THAT(last_versions, testing::IsSupersetOf({10, 12, 14}));
