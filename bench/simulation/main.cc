@@ -81,6 +81,9 @@ void AddTuningOptions(CLI::App& app, runtime::Tuning& tuning) {
   add_setting("--training-pass-size", tuning.steps.training_pass_size);
   add_setting("--max-training-pass-size", tuning.steps.max_training_pass_size);
   add_setting("--pass-interval-share", tuning.scoring.pass_interval_share);
+  add_setting("--live-hedge-factor", tuning.passes.live_hedge_factor);
+  add_setting("--max-hedge-share", tuning.passes.max_hedge_share);
+  add_setting("--forwarding-slowdown-factor", tuning.scoring.forwarding_slowdown_factor);
   add_setting("--max-router-count", tuning.steps.max_router_count);
   add_setting("--max-owner-count", tuning.steps.max_owner_count);
   add_setting("--min-replica-count-for-scorers", tuning.steps.min_replica_count_for_scorers);

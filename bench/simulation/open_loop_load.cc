@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 namespace neurocut::simulation {
 namespace {
@@ -82,6 +83,8 @@ void OpenLoopLoad::StartScore() {
                     score.latency = DrawReplyTime(gateway) - score.send_time;
                     score.is_served = reply.ok();
                     if (!reply.ok()) return;
+                    score.gateway = gateway;
+                    score.is_forwarded = reply->stage_times.is_forwarded;
                     score.parts = runtime::SplitScoreLatency(reply->stage_times);
                     last_served_time_ = std::max(last_served_time_, score.send_time);
                   });
@@ -180,6 +183,25 @@ void OpenLoopLoad::PrintLatencyParts() const {
   }
 }
 
+void OpenLoopLoad::PrintGateways() const {
+  struct GatewayScores {
+    std::vector<Duration> latencies;
+    size_t forwarded_count = 0;
+  };
+  std::map<NodeId, GatewayScores> gateways;
+  for (const ScoreRecord& score : std::span(scores_).subspan(warmup_score_count_)) {
+    if (!score.is_served || !score.latency) continue;
+    gateways[score.gateway].latencies.push_back(*score.latency);
+    gateways[score.gateway].forwarded_count += score.is_forwarded ? 1 : 0;
+  }
+  fmt::print("by gateway, p50/p99 ms/forwarded %:");
+  for (const auto& [latencies, forwarded_count] : std::views::values(gateways)) {
+    fmt::print(" {:.0f}/{:.0f}/{}", GetQuantileMilliseconds(latencies, 0.5),
+               GetQuantileMilliseconds(latencies, 0.99), 100 * forwarded_count / latencies.size());
+  }
+  fmt::print("\n");
+}
+
 void OpenLoopLoad::PrintReport() const {
   const std::span scores = std::span(scores_).subspan(warmup_score_count_);
   const std::vector<Duration> latencies = ListServedLatencies();
@@ -203,6 +225,7 @@ void OpenLoopLoad::PrintReport() const {
   fmt::print("misses: {:.2f}%; worst 10 s window {:.2f}%; worst second {:.2f}%\n", 100 * miss_share,
              100 * GetWorstMissShare(10s), 100 * GetWorstMissShare(1s));
   PrintLatencyParts();
+  PrintGateways();
   fmt::print(
       "training: {:.0f} rows a second; acknowledgement p50 {:.0f} ms, p99 {:.0f} ms; {} of {} "
       "batches unacknowledged\n",

@@ -46,6 +46,8 @@ class OpenLoopLoad {
     std::optional<Duration> latency;  // Absent until there is a reply.
     bool is_served = false;
     runtime::ScoreParts parts{};
+    NodeId gateway;
+    bool is_forwarded = false;
   };
   struct PendingBatch {
     runtime::TrainRequest request;
@@ -64,6 +66,7 @@ class OpenLoopLoad {
   void SendBatch(const std::shared_ptr<PendingBatch>& batch);
   std::vector<Duration> ListServedLatencies() const;
   void PrintLatencyParts() const;
+  void PrintGateways() const;
   double GetWorstMissShare(Duration window) const;
 
   Scheduler& scheduler_;
