@@ -68,6 +68,7 @@ std::map<std::string, NoiseProfile> ListNoiseProfiles() {
   return {
       {"quiet", [](Scheduler&, SimulatedCluster&, uint64_t) { return nullptr; }},
       {"noisy", MakeHostProfile({})},
+      {"moving", MakeHostProfile({.mean_steal_lifetime = 1s})},
       {"servers-only", MakeHostProfile(RemoveLinkStalls({.gateways = {}, .controllers = {}}))},
       {"short-stalls-only",
        MakeHostProfile(RemoveLinkStalls({.servers = ListShortStallClasses()}))},

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -9,12 +11,6 @@
 
 namespace neurocut::scoring {
 
-// Sends the live requests of a gateway whose passes are much slower than its peers' to the faster
-// peers, where they join the micro-batches. One message then replaces a pass's many on the slow
-// machine (journal/many-machines.md). A request that a peer does not score in time is scored here.
-//
-// The peer reads the version after the request has arrived, so the promises hold as for its own
-// clients.
 class ScoreForwarder {
  public:
   // The arguments must outlive this object.
@@ -28,26 +24,35 @@ class ScoreForwarder {
   TimePoint Advance();
 
  private:
+  struct Request : PendingScore {
+    bool is_local = false;
+  };
+  using Requests = std::vector<std::shared_ptr<Request>>;
   struct Call {
-    NodeId peer;
+    std::vector<NodeId> peers;
     TimePoint send_time;
-    std::vector<PendingScore> requests;  // Empty if it only asks for the peer's pass duration.
+    Requests requests;  // Empty if it only asks for the peers' pass durations.
   };
 
-  void QueryPeersIfSlow(TimePoint now);
+  void QueryPeers(TimePoint now);
   void ChooseTargets();
-  void SendCall(NodeId peer, std::vector<PendingScore> requests);
+  void SendCall(std::vector<NodeId> peers, Requests requests);
   void SendReplies(NodeId peer, wire::Envelope& message);
-  void ScoreLocally(PendingScore request);
+  void ScoreLocally(const std::shared_ptr<Request>& request);
 
   runtime::Environment& environment_;
   const runtime::Tuning& tuning_ = environment_.tuning();
   Batcher& batcher_;
   std::map<NodeId, Duration> peer_pass_durations_;  // Of the peers that accept requests.
-  std::vector<NodeId> targets_;                     // Empty unless this gateway forwards.
-  std::vector<PendingScore> waiting_;
+  std::vector<NodeId> targets_;
+  bool is_forwarding_ = false;
+  Requests waiting_;
+  std::deque<std::shared_ptr<Request>> local_;
   std::map<uint64_t, Call> calls_;  // By id, which is also the order of their send times.
   std::optional<uint64_t> next_call_id_;
+  size_t target_index_ = 0;
+  std::optional<Duration> pass_duration_;
+  TimePoint update_time_;
   TimePoint next_send_time_ = kDistantPast;
   TimePoint next_query_time_ = kDistantPast;
   TimePoint next_local_pass_time_ = kDistantPast;
