@@ -54,7 +54,18 @@ class HedgePolicy {
     mean_row_count_ = (7 * mean_row_count_.value_or(row_count) + row_count) / 8;
   }
 
+ 
+  static double Knob(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
+  std::optional<Duration> GetDelayAfterMedian(uint32_t row_count) const {
+    static const double kFactor = Knob("SFACTOR", 0);
+    static const double kM = Knob("SMARGIN", 0.2);
+    if (!lag_.value() || kFactor == 0) return std::nullopt;
+    return std::chrono::round<Duration>(*lag_.value() * kFactor * std::max(1.0, row_count / mean_row_count_.value_or(row_count)) + kM * 1ms);
+  }
+  void ObserveLag(Duration lag) { lag_.AddSample(lag); }
+
  private:
+  QuantileTracker lag_{Knob("SQ", 0.8)};
   // About the time for which a server's present slice delays a request.
   static constexpr Duration kMargin = 500us;
 

@@ -34,6 +34,7 @@ bool HedgedCall::SendToNextNode(absl::FunctionRef<void(NodeId)> send) {
   }
   if (!node) return false;
   send_time_ = selector_.detector().GetTime();
+  next_hedge_time_.reset();
   asked_nodes_.Insert(*node);
   if (std::ranges::count(pending_, *node, &Request::node) == 0) {
     pending_.push_back({*node, send_time_});
@@ -50,6 +51,7 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
     return detector.IsUnresponsive(request.node);
   };
   const Duration hedge_delay = may_hedge ? hedge_delay_ : 2 * hedge_delay_;
+  const auto get_hedge_time = [&] { return next_hedge_time_.value_or(send_time_ + hedge_delay); };
   if (now >= resend_time_) {
     resend_time_ = now + (now - start_time_);
     // Every node gets a turn, since one that answers only pings may stay the preferred one.
@@ -64,10 +66,10 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
     if (!SendToNextNode(send) && pending_.empty()) {
       resend_time_ = std::min(resend_time_, now + detector.tuning().ping_delay);
     }
-  } else if (now >= send_time_ + hedge_delay && budget_.has_credit() && SendToNextNode(send)) {
+  } else if (now >= get_hedge_time() && budget_.has_credit() && SendToNextNode(send)) {
     budget_.SpendCredit();
   }
-  const TimePoint hedge_time = (now < send_time_ + hedge_delay ? send_time_ : now) + hedge_delay;
+  const TimePoint hedge_time = now < get_hedge_time() ? get_hedge_time() : now + hedge_delay;
   TimePoint next_time = std::min(resend_time_, hedge_time);
   for (const Request& request : pending_) {
     next_time = std::min(next_time, detector.Await(request.node));
@@ -78,8 +80,12 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
 void HedgedCall::HandleReply(NodeId node) {
   const auto request = std::ranges::find(pending_, node, &Request::node);
   if (request == pending_.end()) return;
-  selector_.RecordReply(node, selector_.detector().GetTime() - request->send_time);
-  pending_.erase(request);
+  const TimePoint now = selector_.detector().GetTime();
+  selector_.RecordReply(node, now - request->send_time);
+  for (const Request& earlier : std::span(pending_.begin(), request)) {
+    selector_.RecordOvertaking(earlier.node, now - earlier.send_time);
+  }
+  pending_.erase(pending_.begin(), std::next(request));
 }
 
 bool HedgedCall::HandleRefusal(NodeId node) {

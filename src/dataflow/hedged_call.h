@@ -34,6 +34,10 @@ class HedgedCall {
   // Calls `send` for each node that gets the request now. Returns when to call it again, which must
   // also follow HandleRefusal. If `may_hedge` is false, a hedge waits for twice the usual delay.
   TimePoint Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> send);
+  // Replaces the delay of the first hedge, unless that has been sent. Advance must follow.
+  void ScheduleFirstHedge(TimePoint time) {
+    if (pending_.size() == 1) next_hedge_time_ = time;
+  }
   void HandleReply(NodeId node);
   // Returns false if `node` had no pending request.
   bool HandleRefusal(NodeId node);
@@ -51,6 +55,7 @@ class HedgedCall {
   std::vector<Request> pending_;      // At most one for each node.
   runtime::ServerSet asked_nodes_;    // Emptied by a resend that finds no other node.
   TimePoint send_time_ = kDistantPast;
+  std::optional<TimePoint> next_hedge_time_;
   TimePoint resend_time_;
   bool has_reached_resend_time_ = false;
 };
