@@ -101,13 +101,30 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
     call.forward->HandleReply(server);
     call.forward.reset();
   }
-  if (--unanswered_count_ == calls_.size() / 2) next_check_time_ = kDistantPast;
+  --unanswered_count_;
+  ScheduleHedges();
   if (unanswered_count_ != 0) return;
   calls_.clear();
   delays_.FinishHop();
   pass_.FinishHop();
   if (options_.pass_class == wire::TRAINING && is_finished() && result().is_over_budget) {
     CancelTraces();
+  }
+}
+
+// A stall of this node or of its network delays a whole hop, so it hardly changes the time from the
+// median reply to the later ones.
+void RoutedPass::ScheduleHedges() {
+  if (unanswered_count_ == calls_.size() / 2) next_check_time_ = kDistantPast;
+  if (options_.pass_class != wire::LIVE_SCORING || unanswered_count_ > calls_.size() / 2) return;
+  const TimePoint now = router_.detector_.GetTime();
+  if (unanswered_count_ < calls_.size() / 2) {
+    return GetHedgePolicy().ObserveLag(now - median_reply_time_);
+  }
+  median_reply_time_ = now;
+  const std::optional<Duration> delay = GetHedgePolicy().GetDelayAfterMedian(row_count_);
+  for (Call& call : calls_) {
+    if (delay && call.forward) call.forward->ScheduleFirstHedge(now + *delay);
   }
 }
 

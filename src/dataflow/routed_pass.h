@@ -76,6 +76,8 @@ class RoutedPass {
   void SendRequest(size_t call_index, NodeId server);
   void HandleReply(NodeId server, const wire::StageReply& reply);
   void RecordReply(const Call& call, NodeId server) const;
+  // Call it after each reply.
+  void ScheduleHedges();
   void AddHopDuration(bool is_hedge_reply);
   void CancelTraces();
   void HandleRefusal(NodeId server, std::string_view error);
@@ -93,6 +95,7 @@ class RoutedPass {
   std::deque<Call> calls_;  // One for each partition of the hop. Empty until it has started.
   size_t unanswered_count_ = 0;
   TimePoint hop_start_time_;
+  TimePoint median_reply_time_;
   TimePoint traced_time_;  // hop_durations_ covers the present hop until then.
   runtime::HopDurations hop_durations_;
   PassDelayRecorder delays_;
