@@ -84,6 +84,7 @@ void AddTuningOptions(CLI::App& app, runtime::Tuning& tuning) {
   add_setting("--live-hedge-factor", tuning.passes.live_hedge_factor);
   add_setting("--max-hedge-share", tuning.passes.max_hedge_share);
   add_setting("--forwarding-slowdown-factor", tuning.scoring.forwarding_slowdown_factor);
+  add_setting("--duplicate-latency-share", tuning.scoring.duplicate_latency_share);
   add_setting("--max-router-count", tuning.steps.max_router_count);
   add_setting("--max-owner-count", tuning.steps.max_owner_count);
   add_setting("--min-replica-count-for-scorers", tuning.steps.min_replica_count_for_scorers);

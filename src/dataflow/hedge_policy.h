@@ -36,11 +36,10 @@ class HedgePolicy {
   // `live_policy` must outlive this object.
   void set_live_policy(const HedgePolicy& live_policy) { live_policy_ = &live_policy; }
 
-  // A request with more rows than usual gets more time.
   Duration GetDelay(const runtime::Tuning& tuning, bool is_live, uint32_t row_count) const {
     const double factor =
         (is_live ? tuning.passes.live_hedge_factor : tuning.passes.background_hedge_factor) *
-        std::max(1.0, row_count / mean_row_count_.value_or(row_count));
+        GetSizeFactor(row_count);
     // Other requests also wait for those of a higher priority.
     const Duration wait = live_policy_ == nullptr
                               ? tuning.ping_delay
@@ -49,28 +48,33 @@ class HedgePolicy {
            (is_live ? kMargin : wait);
   }
 
+  // For a live request, counted from the median reply of its hop. Absent before the first lag.
+  std::optional<Duration> GetDelayAfterMedian(const runtime::Tuning& tuning,
+                                              uint32_t row_count) const {
+    if (!lag_.value()) return std::nullopt;
+    const double factor = tuning.passes.live_hedge_factor * GetSizeFactor(row_count);
+    return std::chrono::round<Duration>(*lag_.value() * factor) + kMargin;
+  }
+
+  // `lag` is the time from the median reply of a hop to a later one.
+  void ObserveLag(Duration lag) { lag_.AddSample(lag); }
   void ObserveLatency(Duration latency, uint32_t row_count) {
     latency_.AddSample(latency);
     mean_row_count_ = (7 * mean_row_count_.value_or(row_count) + row_count) / 8;
   }
 
- 
-  static double Knob(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
-  std::optional<Duration> GetDelayAfterMedian(uint32_t row_count) const {
-    static const double kFactor = Knob("SFACTOR", 0);
-    static const double kM = Knob("SMARGIN", 0.2);
-    if (!lag_.value() || kFactor == 0) return std::nullopt;
-    return std::chrono::round<Duration>(*lag_.value() * kFactor * std::max(1.0, row_count / mean_row_count_.value_or(row_count)) + kM * 1ms);
-  }
-  void ObserveLag(Duration lag) { lag_.AddSample(lag); }
-
  private:
-  QuantileTracker lag_{Knob("SQ", 0.8)};
   // About the time for which a server's present slice delays a request.
   static constexpr Duration kMargin = 500us;
 
+  // A request with more rows than usual gets more time.
+  double GetSizeFactor(uint32_t row_count) const {
+    return std::max(1.0, row_count / mean_row_count_.value_or(row_count));
+  }
+
   const HedgePolicy* live_policy_ = nullptr;
   QuantileTracker latency_{0.9};
+  QuantileTracker lag_{0.8};  // The 90th percentile of all replies, since half of them have a lag.
   std::optional<double> mean_row_count_;
 };
 
@@ -82,6 +86,8 @@ class HedgeBudget {
 
   void AddRequest() { credit_ = std::min(credit_ + share_, max_credit_); }
   bool has_credit() const { return credit_ >= 1; }
+  // Early hedges need this, so that half of the credit stays for requests that are clearly late.
+  bool has_surplus() const { return credit_ >= max_credit_ / 2; }
   void SpendCredit() { credit_ -= 1; }
 
  private:

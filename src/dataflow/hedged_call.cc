@@ -26,6 +26,12 @@ bool HedgedCall::IsExhausted() const {
   return pending_.empty() && !selector_.ChooseNode(route_, asked_nodes_, hedge_delay_);
 }
 
+TimePoint HedgedCall::GetHedgeTime(Duration hedge_delay) const {
+  const TimePoint usual_time = send_time_ + hedge_delay;
+  const TimePoint time = scheduled_hedge_time_.value_or(usual_time);
+  return budget_.has_surplus() ? time : std::max(time, usual_time);
+}
+
 bool HedgedCall::SendToNextNode(absl::FunctionRef<void(NodeId)> send) {
   std::optional<NodeId> node = std::exchange(first_node_, std::nullopt);
   if (!node || selector_.IsLate(*node, hedge_delay_) ||
@@ -34,7 +40,7 @@ bool HedgedCall::SendToNextNode(absl::FunctionRef<void(NodeId)> send) {
   }
   if (!node) return false;
   send_time_ = selector_.detector().GetTime();
-  next_hedge_time_.reset();
+  scheduled_hedge_time_.reset();
   asked_nodes_.Insert(*node);
   if (std::ranges::count(pending_, *node, &Request::node) == 0) {
     pending_.push_back({*node, send_time_});
@@ -51,7 +57,6 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
     return detector.IsUnresponsive(request.node);
   };
   const Duration hedge_delay = may_hedge ? hedge_delay_ : 2 * hedge_delay_;
-  const auto get_hedge_time = [&] { return next_hedge_time_.value_or(send_time_ + hedge_delay); };
   if (now >= resend_time_) {
     resend_time_ = now + (now - start_time_);
     // Every node gets a turn, since one that answers only pings may stay the preferred one.
@@ -66,11 +71,11 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
     if (!SendToNextNode(send) && pending_.empty()) {
       resend_time_ = std::min(resend_time_, now + detector.tuning().ping_delay);
     }
-  } else if (now >= get_hedge_time() && budget_.has_credit() && SendToNextNode(send)) {
+  } else if (now >= GetHedgeTime(hedge_delay) && budget_.has_credit() && SendToNextNode(send)) {
     budget_.SpendCredit();
   }
-  const TimePoint hedge_time = now < get_hedge_time() ? get_hedge_time() : now + hedge_delay;
-  TimePoint next_time = std::min(resend_time_, hedge_time);
+  const TimePoint hedge_time = GetHedgeTime(hedge_delay);
+  TimePoint next_time = std::min(resend_time_, now < hedge_time ? hedge_time : now + hedge_delay);
   for (const Request& request : pending_) {
     next_time = std::min(next_time, detector.Await(request.node));
   }
@@ -80,12 +85,8 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
 void HedgedCall::HandleReply(NodeId node) {
   const auto request = std::ranges::find(pending_, node, &Request::node);
   if (request == pending_.end()) return;
-  const TimePoint now = selector_.detector().GetTime();
-  selector_.RecordReply(node, now - request->send_time);
-  for (const Request& earlier : std::span(pending_.begin(), request)) {
-    selector_.RecordOvertaking(earlier.node, now - earlier.send_time);
-  }
-  pending_.erase(pending_.begin(), std::next(request));
+  selector_.RecordReply(node, selector_.detector().GetTime() - request->send_time);
+  pending_.erase(request);
 }
 
 bool HedgedCall::HandleRefusal(NodeId node) {

@@ -34,15 +34,17 @@ class HedgedCall {
   // Calls `send` for each node that gets the request now. Returns when to call it again, which must
   // also follow HandleRefusal. If `may_hedge` is false, a hedge waits for twice the usual delay.
   TimePoint Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> send);
-  // Replaces the delay of the first hedge, unless that has been sent. Advance must follow.
-  void ScheduleFirstHedge(TimePoint time) {
-    if (pending_.size() == 1) next_hedge_time_ = time;
+  // Moves the hedge of the only pending request to `time`. That may precede the usual delay only
+  // while the budget has a surplus. Advance must follow.
+  void ScheduleHedge(TimePoint time) {
+    if (pending_.size() == 1) scheduled_hedge_time_ = time;
   }
   void HandleReply(NodeId node);
   // Returns false if `node` had no pending request.
   bool HandleRefusal(NodeId node);
 
  private:
+  TimePoint GetHedgeTime(Duration hedge_delay) const;
   // Returns false if no node is left.
   bool SendToNextNode(absl::FunctionRef<void(NodeId)> send);
 
@@ -55,7 +57,7 @@ class HedgedCall {
   std::vector<Request> pending_;      // At most one for each node.
   runtime::ServerSet asked_nodes_;    // Emptied by a resend that finds no other node.
   TimePoint send_time_ = kDistantPast;
-  std::optional<TimePoint> next_hedge_time_;
+  std::optional<TimePoint> scheduled_hedge_time_;  // Until the next request.
   TimePoint resend_time_;
   bool has_reached_resend_time_ = false;
 };

@@ -5,12 +5,9 @@
 namespace neurocut::dataflow {
 namespace {
 
-// The estimate of an unused node halves in this time, so that it is measured again.
-static double Knob(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
-const Duration kEstimateHalfLife = std::chrono::round<Duration>(Knob("HALF", 2) * 1s);
-const double kOvertakenCost = Knob("OCOST", 0);
-const double kOvertakenWeight = 1 / Knob("OWIN", 128);
-const size_t kExtra = Knob("EXTRA", 0);
+// The estimate of an unused node halves in this time, so that it is measured again. Each
+// such measurement may hit a stall, and a noisy host stays noisy for tens of seconds.
+constexpr Duration kEstimateHalfLife = 10s;
 
 }  // namespace
 
@@ -39,7 +36,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
       std::span(route.nodes).first(route.preferred_count),
       [this](NodeId node) { return !IsInView(node) || detector_.IsUnresponsive(node); });
   const size_t preferred_count = std::min(route.preferred_count + failed_count, route.linked_count);
-  const size_t active_count = std::min(route.active_count + failed_count + kExtra, route.linked_count);
+  const size_t active_count = std::min(route.active_count + failed_count, route.linked_count);
   for (size_t rank = 0; rank < route.nodes.size(); ++rank) {
     if (candidate_count != 0 && (candidate_count == active_count || rank == preferred_count)) break;
     const NodeId node = route.nodes[rank];
@@ -48,7 +45,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     const Duration wait = detector_.GetWaitDuration(node);
     const bool is_late = IsLate(node, max_wait);
     const std::pair cost(is_late, ToSeconds(std::max(state.EstimateLatency(now), wait) + 1us) *
-                                      (1 + state.outstanding_count) * (1 + kOvertakenCost * state.overtaken_share));
+                                      (1 + state.outstanding_count));
     if (!is_late) ++candidate_count;
     if (best_node && cost >= best_cost) continue;
     best_node = node;
@@ -68,7 +65,6 @@ void ReplicaSelector::RecordReply(NodeId node, Duration latency) {
   NodeState& state = nodes_[node.value()];
   NEUROCUT_CHECK(state.outstanding_count-- != 0);
   if (state.mean_latency == Duration()) state.mean_latency = latency;
-  state.overtaken_share *= 1 - kOvertakenWeight;
   // The bound keeps one long pause from excluding a node for minutes.
   state.mean_latency += (std::min(latency, 4 * state.mean_latency) - state.mean_latency) / 8;
 }
@@ -77,11 +73,6 @@ void ReplicaSelector::RecordRefusal(NodeId node) {
   NodeState& state = nodes_[node.value()];
   NEUROCUT_CHECK(state.outstanding_count-- != 0);
   state.refusal_time = detector_.GetTime();
-}
-
-void ReplicaSelector::RecordOvertaking(NodeId node, Duration duration) {
-  RecordAbandonment(node, duration);
-  nodes_[node.value()].overtaken_share += kOvertakenWeight;
 }
 
 void ReplicaSelector::RecordAbandonment(NodeId node, Duration duration) {

@@ -32,8 +32,6 @@ class ReplicaSelector {
   void RecordRequest(NodeId node);
   void RecordReply(NodeId node, Duration latency);
   void RecordRefusal(NodeId node);
-  // As RecordAbandonment, but a later request to another node has been answered first.
-  void RecordOvertaking(NodeId node, Duration duration);
   // The request is no longer needed, after `duration` without a reply.
   void RecordAbandonment(NodeId node, Duration duration);
 
@@ -42,7 +40,6 @@ class ReplicaSelector {
     Duration EstimateLatency(TimePoint now) const;
 
     Duration mean_latency{};
-    double overtaken_share = 0;  // Of the recent requests.
     TimePoint request_time = kDistantPast;
     TimePoint refusal_time = kDistantPast;
     uint32_t outstanding_count = 0;

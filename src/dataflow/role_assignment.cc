@@ -8,8 +8,7 @@ namespace neurocut::dataflow {
 namespace {
 
 // A late scoring request needs a second scorer.
-constexpr size_t kScorersPerGateway = 2;
-constexpr uint32_t kMinDividedGroupSize = kScorersPerGateway + 1;
+constexpr uint32_t kMinDividedGroupSize = 3;
 // A router's position stays within the intervals of this many trainers while their weights change
 // or one of them is missing.
 constexpr size_t kTrainersPerRouter = 3;
@@ -76,18 +75,16 @@ Route RoleAssignment::GetRoute(NodeId router, PartitionId partition) const {
   Route route{topology_.ListGroupMembers(partition), CountTrainers(partition)};
   std::vector<NodeId>& nodes = route.nodes;
   const size_t scorer_count = nodes.size() - route.preferred_count;
-  // With few routers, each must use more nodes, or some would be idle.
-  const auto count_needed_nodes = [&](size_t min_count, size_t router_count) {
-    const size_t idle_count = route.preferred_count - std::min(route.preferred_count, router_count);
-    return std::min(route.preferred_count, min_count + idle_count);
-  };
   if (topology_.GetRole(router) == runtime::Role::kServer) {
     std::ranges::rotate(nodes, nodes.begin() + scorer_count);
     std::ranges::stable_sort(std::span(nodes).first(route.preferred_count), {}, [&](NodeId node) {
       const size_t index = topology_.GetReplicaIndex(node) - scorer_count;
       return std::abs(GetIntervalMiddle(index, route.preferred_count) - GetPosition(router));
     });
-    const size_t count = count_needed_nodes(kTrainersPerRouter, training_routers_.size());
+    // With few routers, each must use more nodes, or some would be idle.
+    const size_t idle_count =
+        route.preferred_count - std::min(route.preferred_count, training_routers_.size());
+    const size_t count = std::min(route.preferred_count, kTrainersPerRouter + idle_count);
     return {nodes, count, count, count};
   }
   if (scorer_count != 0) route.preferred_count = scorer_count;
@@ -96,7 +93,7 @@ Route RoleAssignment::GetRoute(NodeId router, PartitionId partition) const {
     if (part.empty()) continue;
     std::ranges::rotate(part, part.begin() + GetRouterIndex(router) % part.size());
   }
-  route.active_count = count_needed_nodes(kScorersPerGateway, topology_.gateway_count);
+  route.active_count = route.preferred_count;
   route.linked_count = nodes.size();
   return route;
 }

@@ -7,78 +7,72 @@
 #include "base/random.h"
 
 namespace neurocut::scoring {
-static double Knob(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
-static const size_t kCopies = Knob("COPIES", 2);
-static const Duration kHedge = std::chrono::round<Duration>(Knob("HEDGE", 1000) * 1ms);
-static const Duration kPace = std::chrono::round<Duration>(Knob("PACE", 2) * 1ms);
-static const Duration kProbe = std::chrono::round<Duration>(Knob("PROBE", 100) * 1ms);
-static const double kMinPeers = Knob("MINPEERS", 0.5);
-static const double kTargets = Knob("TARGETS", 0.5);
 
-void ScoreForwarder::Score(runtime::ScoreRequest content,
+void ScoreForwarder::Score(runtime::ScoreRequest request,
                            runtime::ReplyHandler<runtime::ScoreReply> on_reply) {
   const TimePoint now = environment_.GetTime();
-  if (now >= next_query_time_) QueryPeers(now);
+  if (now >= next_query_time_) QueryPeersIfSlow(now);
   // A call must end before the request's deadline.
-  if (targets_.empty() || content.timeout <= 2 * tuning_.pause_timeout ||
-      content.min_version != Version() || batcher_.IsBulk(content)) {
-    return batcher_.Score(std::move(content), std::move(on_reply));
+  if (targets_.empty() || request.timeout <= 2 * tuning_.pause_timeout ||
+      request.min_version != Version() || batcher_.IsBulk(request)) {
+    return batcher_.Score(std::move(request), std::move(on_reply));
   }
-  const auto request = std::make_shared<Request>(Request{{std::move(content), std::move(on_reply), now}});
-  if (is_forwarding_) {
-    waiting_.push_back(request);
-    if (now < next_local_pass_time_) return;
-    // Only its own passes can show that this gateway has recovered.
-    next_local_pass_time_ = now + kProbe;
-  } else {
-    local_.push_back(request);
+  // Only its own passes can show that this gateway has recovered. No client waits for those.
+  if (now >= next_local_pass_time_) {
+    next_local_pass_time_ = now + tuning_.GetPollInterval();
+    batcher_.Score(request, [](const StatusOr<runtime::ScoreReply>&) {});
   }
-  ScoreLocally(request);
+  waiting_.push_back({std::move(request), std::move(on_reply), now});
 }
 
-void ScoreForwarder::QueryPeers(TimePoint now) {
+void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {
+  if (batcher_.GetPassDuration() < tuning_.scoring.GetMinForwardingPassDuration()) return;
   const runtime::Topology& topology = environment_.topology();
   next_query_time_ = now + tuning_.GetStatusInterval(topology);
+  std::vector<NodeId> peers;
   for (uint32_t index = 0; index < topology.gateway_count; ++index) {
-    if (topology.GetGateway(index) != environment_.self()) SendCall({topology.GetGateway(index)}, {});
+    if (topology.GetGateway(index) != environment_.self()) peers.push_back(topology.GetGateway(index));
   }
+  if (!peers.empty()) SendCall(std::move(peers), {});
 }
 
 // The faster half of the peers share the requests, so that slow gateways do not all load one.
 void ScoreForwarder::ChooseTargets() {
   targets_.clear();
-  const std::optional<Duration> sample = batcher_.GetPassDuration();
-  const Duration elapsed = environment_.GetTime() - std::exchange(update_time_, environment_.GetTime());
-  static const double kWindow = Knob("WINDOW", 0.5);
-  if (sample && pass_duration_) {
-    *pass_duration_ += std::chrono::round<Duration>((*sample - *pass_duration_) * (ToSeconds(elapsed) / (ToSeconds(elapsed) + kWindow + 1e-9)));
-  } else {
-    pass_duration_ = sample;
-  }
-  const std::optional<Duration> own_duration = pass_duration_;
-  size_t faster_count = 0;
+  const std::optional<Duration> own_duration = batcher_.GetPassDuration();
+  if (own_duration < tuning_.scoring.GetMinForwardingPassDuration()) return;
   for (const auto& [peer, duration] : peer_pass_durations_) {
-    targets_.push_back(peer);
-    if (duration * tuning_.scoring.forwarding_slowdown_factor < own_duration) ++faster_count;
+    if (duration * tuning_.scoring.forwarding_slowdown_factor < own_duration)
+      targets_.push_back(peer);
   }
-  const size_t count = environment_.topology().gateway_count;
-  is_forwarding_ = own_duration >= tuning_.scoring.GetMinForwardingPassDuration() && faster_count >= std::max<size_t>(1, count * kMinPeers);
+  const size_t target_count = environment_.topology().gateway_count / 2;
   std::ranges::sort(targets_, {}, [this](NodeId peer) { return peer_pass_durations_.at(peer); });
-  targets_.resize(std::min<size_t>(is_forwarding_ ? faster_count : targets_.size(), count * kTargets));
+  targets_.resize(targets_.size() < target_count ? 0 : target_count);
 }
 
-void ScoreForwarder::SendCall(std::vector<NodeId> peers, Requests requests) {
+std::vector<NodeId> ScoreForwarder::TakeNextTargets() {
+  std::vector<NodeId> peers = {targets_[next_target_index_++ % targets_.size()]};
+  const NodeId second_peer = targets_[next_target_index_ % targets_.size()];
+  if (second_peer != peers.front() &&
+      peer_pass_durations_.at(second_peer) <
+          tuning_.scoring.duplicate_latency_share * tuning_.scoring.score_latency_target) {
+    peers.push_back(second_peer);
+  }
+  return peers;
+}
+
+void ScoreForwarder::SendCall(std::vector<NodeId> peers, std::vector<PendingScore> requests) {
   // A reply to an earlier process must not match a call of this one.
   if (!next_call_id_) next_call_id_ = environment_.DrawRandomBits() >> 1;
   const TimePoint now = environment_.GetTime();
   wire::Envelope message;
   message.mutable_forwarded_requests()->set_call_id(*next_call_id_);
-  for (const auto& request : requests) {
+  for (const PendingScore& request : requests) {
     wire::ForwardedRequests::Request& entry = *message.mutable_forwarded_requests()->add_requests();
-    entry.set_rows(request->content.rows);
-    entry.set_row_count(request->content.row_count);
-    entry.set_connection_id(request->content.connection_id);
-    entry.set_max_input_magnitude(request->content.max_input_magnitude);
+    entry.set_rows(request.content.rows);
+    entry.set_row_count(request.content.row_count);
+    entry.set_connection_id(request.content.connection_id);
+    entry.set_max_input_magnitude(request.content.max_input_magnitude);
   }
   environment_.Multicast(peers, message);
   calls_[(*next_call_id_)++] = {std::move(peers), now, std::move(requests)};
@@ -118,7 +112,7 @@ void ScoreForwarder::HandleRequests(NodeId peer, wire::ForwardedRequests& messag
 }
 
 void ScoreForwarder::SendReplies(NodeId peer, wire::Envelope& message) {
-  if (const std::optional<Duration> duration = pass_duration_) {
+  if (const std::optional<Duration> duration = batcher_.GetPassDuration()) {
     message.mutable_forwarded_replies()->set_pass_duration_ns(duration->count());
   }
   environment_.Send(peer, message);
@@ -126,38 +120,37 @@ void ScoreForwarder::SendReplies(NodeId peer, wire::Envelope& message) {
 
 void ScoreForwarder::HandleReplies(NodeId peer, const wire::ForwardedReplies& message) {
   const auto entry = calls_.find(message.call_id());
-  if (entry == calls_.end()) return;
+  if (entry == calls_.end() || std::erase(entry->second.peers, peer) == 0) return;
   Call& call = entry->second;
-  if (std::erase(call.peers, peer) == 0) return;
   NEUROCUT_CHECK(message.replies_size() == std::ssize(call.requests));
   peer_pass_durations_[peer] = Duration(message.pass_duration_ns());
   if (!message.has_pass_duration_ns()) peer_pass_durations_.erase(peer);
   const TimePoint now = environment_.GetTime();
-  for (int index = 0; const auto& request : call.requests) {
+  for (int index = 0; PendingScore & request : call.requests) {
     const wire::ForwardedReplies::Reply& reply = message.replies(index++);
-    if (!request->on_reply) continue;
     // The peer measured the age after send_time.
     const runtime::CurrentVersion current{Version(reply.version()),
                                           call.send_time - Duration(reply.age_ns())};
     if (reply.logits().empty() || !CheckFreshness(current, now).ok()) {
       if (!reply.logits().empty()) peer_pass_durations_.erase(peer);
       if (call.peers.empty()) ScoreLocally(request);
-    } else {
-      std::exchange(request->on_reply, nullptr)(runtime::ScoreReply{current,
+    } else if (request.on_reply) {
+      std::exchange(request.on_reply, nullptr)(runtime::ScoreReply{current,
                                            {reply.logits().begin(), reply.logits().end()},
-                                           {.arrival_time = request->arrival_time, .cut_time = call.send_time, .read_end_time = now, .pass_end_time = now, .is_forwarded = true}});
+                                           {.arrival_time = request.arrival_time,
+                                            .cut_time = call.send_time,
+                                            .read_end_time = now,
+                                            .pass_end_time = now,
+                                            .is_forwarded = true}});
     }
   }
   if (call.peers.empty()) calls_.erase(entry);
 }
 
-void ScoreForwarder::ScoreLocally(const std::shared_ptr<Request>& request) {
-  if (!request->on_reply || std::exchange(request->is_local, true)) return;
-  runtime::ScoreRequest content = request->content;
-  content.timeout = std::max<Duration>(request->GetDeadline() - environment_.GetTime(), 0ms);
-  batcher_.Score(std::move(content), [request](StatusOr<runtime::ScoreReply> reply) {
-    if (request->on_reply) std::exchange(request->on_reply, nullptr)(std::move(reply));
-  });
+void ScoreForwarder::ScoreLocally(PendingScore& request) {
+  if (!request.on_reply) return;
+  request.content.timeout = std::max<Duration>(request.GetDeadline() - environment_.GetTime(), 0ms);
+  batcher_.Score(std::move(request.content), std::exchange(request.on_reply, nullptr));
 }
 
 TimePoint ScoreForwarder::Advance() {
@@ -169,22 +162,16 @@ TimePoint ScoreForwarder::Advance() {
   while (now >= get_expiry_time()) {
     Call call = std::move(calls_.extract(calls_.begin()).mapped());
     for (const NodeId peer : call.peers) peer_pass_durations_.erase(peer);
-    for (const auto& request : call.requests) ScoreLocally(request);
+    for (PendingScore& request : call.requests) ScoreLocally(request);
   }
   ChooseTargets();
-  for (; !local_.empty() && (!local_.front()->on_reply || now >= local_.front()->arrival_time + kHedge); local_.pop_front()) {
-    if (local_.front()->on_reply) waiting_.push_back(local_.front());
-  }
-  std::erase_if(waiting_, [](const auto& request) { return !request->on_reply; });
   if (targets_.empty()) {
-    for (const auto& request : std::exchange(waiting_, {})) ScoreLocally(request);
+    for (PendingScore& request : std::exchange(waiting_, {})) ScoreLocally(request);
   } else if (!waiting_.empty() && now >= next_send_time_) {
-    next_send_time_ = now + kPace;
-    std::vector<NodeId> peers;
-    while (peers.size() < std::min(is_forwarding_ ? kCopies : 1, targets_.size())) peers.push_back(targets_[target_index_++ % targets_.size()]);
-    SendCall(std::move(peers), std::exchange(waiting_, {}));
+    next_send_time_ = now + tuning_.scoring.min_pass_interval;
+    SendCall(TakeNextTargets(), std::exchange(waiting_, {}));
   }
-  return std::min({get_expiry_time(), waiting_.empty() ? kDistantFuture : next_send_time_, local_.empty() ? kDistantFuture : local_.front()->arrival_time + kHedge});
+  return std::min(get_expiry_time(), waiting_.empty() ? kDistantFuture : next_send_time_);
 }
 
 }  // namespace neurocut::scoring

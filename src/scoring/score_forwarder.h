@@ -1,9 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <map>
-#include <memory>
 #include <optional>
 #include <vector>
 
@@ -11,6 +9,14 @@
 
 namespace neurocut::scoring {
 
+// Sends the live requests of a gateway whose passes are much slower than its peers' to the faster
+// peers, where they join the micro-batches. One message then replaces a pass's many on the slow
+// machine (journal/many-machines.md). The slow machine leaves no time for a hedge, so two peers get
+// each request at once, and the first reply counts. A request that neither scores in time is scored
+// here.
+//
+// The peer reads the version after the request has arrived, so the promises hold as for its own
+// clients.
 class ScoreForwarder {
  public:
   // The arguments must outlive this object.
@@ -24,35 +30,29 @@ class ScoreForwarder {
   TimePoint Advance();
 
  private:
-  struct Request : PendingScore {
-    bool is_local = false;
-  };
-  using Requests = std::vector<std::shared_ptr<Request>>;
   struct Call {
-    std::vector<NodeId> peers;
+    std::vector<NodeId> peers;  // Those that have not replied.
     TimePoint send_time;
-    Requests requests;  // Empty if it only asks for the peers' pass durations.
+    std::vector<PendingScore> requests;  // Empty if it only asks for the peers' pass durations.
   };
 
-  void QueryPeers(TimePoint now);
+  void QueryPeersIfSlow(TimePoint now);
   void ChooseTargets();
-  void SendCall(std::vector<NodeId> peers, Requests requests);
+  std::vector<NodeId> TakeNextTargets();
+  void SendCall(std::vector<NodeId> peers, std::vector<PendingScore> requests);
   void SendReplies(NodeId peer, wire::Envelope& message);
-  void ScoreLocally(const std::shared_ptr<Request>& request);
+  // Takes the handler of `request`. Does nothing if it has none.
+  void ScoreLocally(PendingScore& request);
 
   runtime::Environment& environment_;
   const runtime::Tuning& tuning_ = environment_.tuning();
   Batcher& batcher_;
   std::map<NodeId, Duration> peer_pass_durations_;  // Of the peers that accept requests.
-  std::vector<NodeId> targets_;
-  bool is_forwarding_ = false;
-  Requests waiting_;
-  std::deque<std::shared_ptr<Request>> local_;
+  std::vector<NodeId> targets_;                     // Empty unless this gateway forwards.
+  size_t next_target_index_ = 0;
+  std::vector<PendingScore> waiting_;
   std::map<uint64_t, Call> calls_;  // By id, which is also the order of their send times.
   std::optional<uint64_t> next_call_id_;
-  size_t target_index_ = 0;
-  std::optional<Duration> pass_duration_;
-  TimePoint update_time_;
   TimePoint next_send_time_ = kDistantPast;
   TimePoint next_query_time_ = kDistantPast;
   TimePoint next_local_pass_time_ = kDistantPast;

@@ -54,6 +54,30 @@ TEST_F(HedgedCallTest, WaitsTwiceAsLongIfItMayNotHedge) {
   EXPECT_THAT(RunFor(1us, /*may_hedge=*/false), ElementsAre(1));
 }
 
+TEST_F(HedgedCallTest, ScheduledTimeReplacesOnlyTheFirstHedgeDelay) {
+  ASSERT_THAT(RunFor(0ms), ElementsAre(0));
+  call_->ScheduleHedge(base_.GetTime() + 1ms);
+  EXPECT_THAT(RunFor(1ms), ElementsAre(1));
+  call_->ScheduleHedge(base_.GetTime() + 1ms);
+  EXPECT_THAT(RunFor(kHedgeDelay - 1us), IsEmpty());
+  EXPECT_THAT(RunFor(1us), ElementsAre(2));
+}
+
+TEST_F(HedgedCallTest, ScheduledTimeMayFollowTheHedgeDelay) {
+  ASSERT_THAT(RunFor(0ms), ElementsAre(0));
+  call_->ScheduleHedge(base_.GetTime() + 3 * kHedgeDelay);
+  EXPECT_THAT(RunFor(3 * kHedgeDelay - 1us), IsEmpty());
+  EXPECT_THAT(RunFor(1us), ElementsAre(1));
+}
+
+TEST_F(HedgedCallTest, EarlyHedgeNeedsHalfOfTheCredit) {
+  while (budget_.has_surplus()) budget_.SpendCredit();
+  ASSERT_THAT(RunFor(0ms), ElementsAre(0));
+  call_->ScheduleHedge(base_.GetTime() + 1ms);
+  EXPECT_THAT(RunFor(kHedgeDelay - 1us), IsEmpty());
+  EXPECT_THAT(RunFor(1us), ElementsAre(1));
+}
+
 TEST_F(HedgedCallTest, RefusalsNeedNoCreditAndExhaustTheCall) {
   budget_ = {0, 0};
   for (uint32_t index = 0; index < 3; ++index) {
