@@ -124,7 +124,7 @@ TEST(RoutingTest, SlowPeerAndOwnPassesDelayNoForwardedScore) {
     };
     Duration max_latency{};
     const auto send_score = [&] {
-      model::RowBatch rows = simulation.checker.score_rows().CopyRows(0, 1);
+      model::RowBatch rows = simulation.history.score_rows().CopyRows(0, 1);
       simulation.cluster.CallGateway(
           topology.GetGateway(0), [&, encoded_rows = rows.Encode()](runtime::GatewayService& gateway) {
             gateway.Score({encoded_rows, 1}, [&, send_time = simulation.scheduler.now()](
