@@ -122,7 +122,8 @@ void RoutedPass::ScheduleHedges() {
     return GetHedgePolicy().ObserveLag(now - median_reply_time_);
   }
   median_reply_time_ = now;
-  const std::optional<Duration> delay = GetHedgePolicy().GetDelayAfterMedian(router_.detector_.tuning(), row_count_);
+  const std::optional<Duration> delay =
+      GetHedgePolicy().GetDelayAfterMedian(router_.detector_.tuning(), row_count_);
   for (Call& call : calls_) {
     if (delay && call.forward) call.forward->ScheduleHedge(now + *delay);
   }

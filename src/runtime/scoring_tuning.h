@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
@@ -15,6 +16,11 @@ struct ScoringTuning {
   double overload_latency_share = 0.6;
 
   uint32_t max_scoring_pass_size = 160;
+  // A pass costs its gateway a message for each partition, and each server only its share of the
+  // rows. So live passes may grow with the partition count.
+  uint32_t GetMaxLivePassSize(uint32_t partition_count) const {
+    return max_scoring_pass_size * std::clamp(partition_count, 10U, 40U) / 10;
+  }
   uint32_t max_live_request_size = 64;  // A larger request with several rows is bulk scoring.
   // Of one gateway's passes of one class. More work waits in the gateway, which can still drop it.
   uint32_t max_running_scoring_size = 2560;
@@ -29,7 +35,7 @@ struct ScoringTuning {
   double forwarding_latency_share = 0.3;
   // A second peer gets the same requests while its passes are within this share of the latency
   // target. Longer passes suggest that it has no CPU time to spare (journal/score-tail.md).
-  double duplicate_latency_share = 0.36;
+  double duplicate_latency_share = 0.3;
   Duration GetMinForwardingPassDuration() const {
     return std::chrono::round<Duration>(forwarding_latency_share * score_latency_target);
   }

@@ -39,7 +39,7 @@ Batcher::Batcher(runtime::Environment& environment, replication::VersionReader& 
       versions_(versions),
       interval_factor_(std::min(1.0, router.graph().request_count() / kFullIntervalRequestCount)),
       live_{{{environment, router, wire::LIVE_SCORING}, versions, partitions},
-            static_cast<double>(tuning_.scoring.max_scoring_pass_size)},
+            static_cast<double>(max_live_pass_size_)},
       bulk_{{{environment, router, wire::BULK_SCORING}, versions, partitions},
             static_cast<double>(tuning_.scoring.max_live_request_size)} {}
 
@@ -260,8 +260,10 @@ void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
 // At the start of an overload, the excess thus waits where it can still be refused.
 uint64_t Batcher::GetWindow(const ClassQueue& queue, bool is_dominant) const {
   return static_cast<uint64_t>(std::min<double>(
-      std::max<double>(queue.context.admission.GetTimelySize(is_dominant),
-                       (kUsualBatchCount + 1.0) * tuning_.scoring.max_scoring_pass_size),
+      std::max<double>(
+          queue.context.admission.GetTimelySize(is_dominant),
+          (kUsualBatchCount + 1.0) *
+              (&queue == &live_ ? max_live_pass_size_ : tuning_.scoring.max_scoring_pass_size)),
       tuning_.scoring.max_running_scoring_size));
 }
 
@@ -270,7 +272,7 @@ void Batcher::StartLivePasses() {
     const uint64_t window = GetWindow(live_, batch.first_ticket().is_dominant);
     do {
       if (live_.context.running_size >= window) return;
-    } while (batch.StartPass(tuning_.scoring.max_scoring_pass_size));
+    } while (batch.StartPass(max_live_pass_size_));
   }
 }
 

@@ -67,6 +67,8 @@ class Batcher {
   const runtime::Tuning& tuning_ = environment_.tuning();
   replication::VersionReader& versions_;
   const double interval_factor_;  // Scales the time between cuts. At most 1.
+  const uint32_t max_live_pass_size_ =
+      tuning_.scoring.GetMaxLivePassSize(environment_.topology().partition_count);
   ClassQueue live_;
   ClassQueue bulk_;
   double bulk_window_ = tuning_.scoring.max_live_request_size;  // While there is live traffic.

@@ -31,7 +31,8 @@ void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {
   next_query_time_ = now + tuning_.GetStatusInterval(topology);
   std::vector<NodeId> peers;
   for (uint32_t index = 0; index < topology.gateway_count; ++index) {
-    if (topology.GetGateway(index) != environment_.self()) peers.push_back(topology.GetGateway(index));
+    if (topology.GetGateway(index) != environment_.self())
+      peers.push_back(topology.GetGateway(index));
   }
   if (!peers.empty()) SendCall(std::move(peers), {});
 }
@@ -135,13 +136,14 @@ void ScoreForwarder::HandleReplies(NodeId peer, const wire::ForwardedReplies& me
       if (!reply.logits().empty()) peer_pass_durations_.erase(peer);
       if (call.peers.empty()) ScoreLocally(request);
     } else if (request.on_reply) {
-      std::exchange(request.on_reply, nullptr)(runtime::ScoreReply{current,
-                                           {reply.logits().begin(), reply.logits().end()},
-                                           {.arrival_time = request.arrival_time,
-                                            .cut_time = call.send_time,
-                                            .read_end_time = now,
-                                            .pass_end_time = now,
-                                            .is_forwarded = true}});
+      std::exchange(request.on_reply,
+                    nullptr)(runtime::ScoreReply{current,
+                                                 {reply.logits().begin(), reply.logits().end()},
+                                                 {.arrival_time = request.arrival_time,
+                                                  .cut_time = call.send_time,
+                                                  .read_end_time = now,
+                                                  .pass_end_time = now,
+                                                  .is_forwarded = true}});
     }
   }
   if (call.peers.empty()) calls_.erase(entry);

@@ -111,28 +111,28 @@ TEST(RoutingTest, RowsOverTheWorkLimitDoNotStopForwarding) {
   RunForwardingScenario(/*seed_count=*/10);
 }
 
-// Gateway 0 takes 100 ms longer for each stage, and 100 ms pass before a reply of gateway 1 reaches it.
+// Gateway 0 takes 100 ms longer for each stage, and 100 ms pass before a reply of gateway 1 reaches
+// it.
 TEST(RoutingTest, SlowPeerAndOwnPassesDelayNoForwardedScore) {
   const auto run_scenario = [](Simulation& simulation) {
     const runtime::Topology& topology = simulation.cluster.topology();
     const auto delay_replies = [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
-      const bool is_delayed =
-          receiver == topology.GetGateway(0) &&
-          (message.has_stage_reply() ||
-           (message.has_forwarded_replies() && sender == topology.GetGateway(1)));
+      const bool is_delayed = receiver == topology.GetGateway(0) &&
+                              (message.has_stage_reply() || (message.has_forwarded_replies() &&
+                                                             sender == topology.GetGateway(1)));
       return !is_delayed || DelayMessage(simulation, 100ms, sender, receiver, message);
     };
     Duration max_latency{};
     const auto send_score = [&] {
       model::RowBatch rows = simulation.history.score_rows().CopyRows(0, 1);
-      simulation.cluster.CallGateway(
-          topology.GetGateway(0), [&, encoded_rows = rows.Encode()](runtime::GatewayService& gateway) {
-            gateway.Score({encoded_rows, 1}, [&, send_time = simulation.scheduler.now()](
-                                                 const StatusOr<runtime::ScoreReply>& reply) {
-              EXPECT_TRUE(reply.ok());
-              max_latency = std::max(max_latency, simulation.scheduler.now() - send_time);
-            });
-          });
+      simulation.cluster.CallGateway(topology.GetGateway(0), [&, encoded_rows = rows.Encode()](
+                                                                 runtime::GatewayService& gateway) {
+        gateway.Score({encoded_rows, 1}, [&, send_time = simulation.scheduler.now()](
+                                             const StatusOr<runtime::ScoreReply>& reply) {
+          EXPECT_TRUE(reply.ok());
+          max_latency = std::max(max_latency, simulation.scheduler.now() - send_time);
+        });
+      });
     };
     simulation.cluster.set_interceptor(delay_replies);
     simulation.clients.AddScorer(2ms);
@@ -146,7 +146,7 @@ TEST(RoutingTest, SlowPeerAndOwnPassesDelayNoForwardedScore) {
     EXPECT_GT(max_latency, 0ms);
     EXPECT_LT(max_latency, 50ms);
   };
-  RunScenario({.gateway_count = 4}, run_scenario, /*seed_count=*/3,
+  RunScenario({.gateway_count = 4}, run_scenario, /*default_seed_count=*/3,
               [](uint64_t) { return MakeDenseModel(3, 6); });
 }
 
