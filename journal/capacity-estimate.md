@@ -35,3 +35,18 @@ saturated at 15,000 to 19,000 with the first, slower kernel.
 | | 500 and 300 | 1.72 | 1.7 |
 
 Servers with several threads, and networks with many layers, have not been checked.
+
+## Gateways
+
+`init` chose one gateway for each 50 lines whatever the load, which gives the full network two. `plan/gateway_count.cc` now adds up two
+limits. No run was made for it; its constants come from earlier ones.
+
+| Cost | Value | Source |
+|---|---|---|
+| A score and a trained row, on all threads | 11 and 4 us | A gateway core served 88,000 scores or 235,000 rows a second at four partitions |
+| A score on the routing thread, for each request of its pass | 1.6 us | At 40 partitions, 10.5 us of coding and 8.2 kB at [7 ns](cost-model.md) |
+| The same on loopback | 0.5 us | That coding, and a guess of 1 ns a byte |
+| A score's batching; forwarding a trained row | 4 us; 3 us, or 1 on loopback | Guesses, the second from 400 bytes |
+
+At a utilization of 40%, a gateway of 40 partitions then takes 5,900 scores a second. On 400 machines, 16 gateways had 12% late scores at 6,250
+each, and 4% to 7% at half of that, mostly from slow hosts. `init` adds a spare, and so chooses 20 for four times the base load.

@@ -65,3 +65,16 @@ The stand-in's shape with 200,000 neurons in 20 communities, single runs on 3 th
 | 40, by layer | 2,378,000 | 5.0% | 8.7 s |
 | 6, uniform | 833,000 | 4.0% | 3.1 s |
 | 6, by layer | 598,000 | 15.5% | 3.3 s |
+
+## A layer cut that costs replicas
+
+The planner took a layer cut only if every group kept its replicas. The full network needs 68 equal partitions of 32 GB, or 39 + 22 + 9
+by layer. So from 136 to 139 servers, and again from 204 to 209, it chose a slice of every layer, and a pass took 204 requests in place of 70.
+One more machine made the cluster much slower.
+
+| Rule | Outcome |
+|---|---|
+| Any layer cut that fits the servers | Four servers that hold 2 x 2 could become 3 partitions, two of them without a spare, to save three requests |
+| Up to half of the groups may lose one replica (chosen) | 136 servers give 70 partitions, four of them without a spare. `init` says so, and names the 140 servers that cure it |
+
+`--replicas 2` on 136 servers still allows only 68 partitions, and `init` then warns of the 204 requests.

@@ -146,10 +146,8 @@ Status AssignPorts(std::span<NodeConfig> nodes, const PlacementOptions& options)
   return OkStatus();
 }
 
-}  // namespace
-
-StatusOr<NodePlacement> PlaceNodes(const plan::ModelProfile& model, Entries entries,
-                                   const PlacementOptions& options) {
+StatusOr<NodePlacement> AssignRoles(const plan::ModelProfile& model, Entries entries,
+                                    const PlacementOptions& options, size_t min_gateway_count) {
   std::map<std::string, size_t> line_counts;
   for (const HostEntry& entry : entries) ++line_counts[entry.host];
   std::map<std::optional<runtime::Role>, Entries> by_role;
@@ -162,8 +160,9 @@ StatusOr<NodePlacement> PlaceNodes(const plan::ModelProfile& model, Entries entr
 
   Entries& unassigned = by_role[std::nullopt];
   const bool has_dedicated_roles = unassigned.size() >= kMinLinesForDedicatedRoles;
-  const size_t gateway_count = std::clamp<size_t>(entries.size() / kLinesPerGateway,
-                                                  std::min<size_t>(2, line_counts.size()), 16);
+  const size_t gateway_count =
+      std::max(min_gateway_count, std::clamp<size_t>(entries.size() / kLinesPerGateway,
+                                                     std::min<size_t>(2, line_counts.size()), 16));
   const size_t controller_count = line_counts.size() >= 5 ? 5 : 3;
   for (const auto& [role, count] : {std::pair(runtime::Role::kGateway, gateway_count),
                                     std::pair(runtime::Role::kController, controller_count)}) {
@@ -203,7 +202,42 @@ StatusOr<NodePlacement> PlaceNodes(const plan::ModelProfile& model, Entries entr
     }
   }
   RETURN_IF_ERROR(AssignPorts(config.nodes, options));
+  if (options.load.is_empty()) return placement;
+  placement.needed_gateway_count =
+      1 + plan::EstimateGatewayCount(
+              model, placement.partitions.assignment, options.load, plan::GatewayLinks::kNetwork,
+              std::ranges::min(by_role[runtime::Role::kGateway], {}, &HostEntry::core_count)
+                  .core_count);
   return placement;
+}
+
+}  // namespace
+
+StatusOr<NodePlacement> PlaceNodes(const plan::ModelProfile& model, const Entries& entries,
+                                   const PlacementOptions& options) {
+  const bool has_named_gateways =
+      std::ranges::count(entries, runtime::Role::kGateway, &HostEntry::role) != 0;
+  // Further gateways take lines from the servers, which can change the partitions.
+  for (size_t gateway_count = 0;;) {
+    StatusOr<NodePlacement> placement = AssignRoles(model, entries, options, gateway_count);
+    if (!placement.ok() && gateway_count != 0) {
+      return AddContext(placement.status(),
+                        fmt::format("with the {} gateways that the load needs", gateway_count));
+    }
+    if (!placement.ok() || has_named_gateways ||
+        placement->needed_gateway_count <= placement->config.CountNodes(runtime::Role::kGateway)) {
+      return placement;
+    }
+    gateway_count = placement->needed_gateway_count;
+    if (gateway_count > std::min<size_t>(entries.size(), plan::kMaxPlannedGatewayCount)) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "--score-rate and --train-rate need {} gateways, and at most {} are chosen "
+                       "from {} lines; add lines with role=gateway",
+                       gateway_count,
+                       std::min<size_t>(entries.size(), plan::kMaxPlannedGatewayCount),
+                       entries.size());
+    }
+  }
 }
 
 }  // namespace neurocut::cluster

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <queue>
+#include <tuple>
 #include <utility>
 
 #include "base/files.h"
@@ -38,26 +39,30 @@ uint32_t ChoosePartitionCount(const ModelProfile& model, uint32_t server_count,
   while (min_count < server_count && !FitsServer(size / min_count, size, max_server_bytes)) {
     ++min_count;
   }
-  // A layer cut is less even, and may take more partitions, but not at the cost of availability.
-  const uint32_t max_count =
-      server_count / std::min(kPreferredMinReplicaCount, server_count / min_count);
+  // A layer cut is less even, and may take more partitions. A slice of every layer multiplies the
+  // requests of a pass by its stages, so up to half of the groups may lose a replica to avoid that.
+  const uint32_t replica_count = std::min(kPreferredMinReplicaCount, server_count / min_count);
+  const uint32_t max_count = std::min(server_count, 2 * server_count / (2 * replica_count - 1));
   for (uint32_t count = min_count; count <= max_count; ++count) {
     if (FindLayerCut(model, count, max_server_bytes)) return count;
   }
   return min_count;
 }
 
-// Gives each server beyond `min_count` for each partition to the one whose replicas are busiest.
+// Gives each server beyond `min_count` for each partition to the one whose replicas are busiest,
+// but first to the smallest groups below kPreferredMinReplicaCount.
 std::vector<uint32_t> AllocateReplicas(std::span<const uint32_t> costs, uint32_t server_count,
                                        uint32_t min_count) {
   std::vector<uint32_t> counts(costs.size(), min_count);
-  std::priority_queue<std::pair<double, uint32_t>> busiest;
+  std::priority_queue<std::tuple<uint32_t, double, uint32_t>> busiest;
   const auto add_candidate = [&](uint32_t partition) {
-    busiest.emplace(static_cast<double>(costs[partition]) / counts[partition], partition);
+    const uint32_t count = counts[partition];
+    busiest.emplace(kPreferredMinReplicaCount - std::min(count, kPreferredMinReplicaCount),
+                    static_cast<double>(costs[partition]) / count, partition);
   };
   for (uint32_t partition = 0; partition < costs.size(); ++partition) add_candidate(partition);
   for (size_t count = costs.size() * min_count; count < server_count; ++count) {
-    const uint32_t partition = busiest.top().second;
+    const uint32_t partition = std::get<2>(busiest.top());
     busiest.pop();
     ++counts[partition];
     add_candidate(partition);

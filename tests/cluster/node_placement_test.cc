@@ -57,6 +57,25 @@ TEST(HostsFileTest, RejectsCarriageReturnLineEndings) {
   }
 }
 
+TEST(PlacementTest, StatedLoadAddsGatewaysUnlessTheyAreNamed) {
+  const plan::ModelProfile model = plan::MakeProfile(2e7, 1.5e9);
+  std::vector<HostEntry> entries = MakeEntries(425, 3);
+  PlacementOptions options = {{.partition_count = 40}, 4 * kGigabyte};
+  const auto count_gateways = [&] {
+    return PlaceNodes(model, entries, options).value().config.CountNodes(runtime::Role::kGateway);
+  };
+  options.load = {100, 100};
+  EXPECT_EQ(count_gateways(), 8);
+  options.load = {100'000, 160'000};
+  EXPECT_EQ(count_gateways(), 20);
+  options.load = {1e9, 0};
+  EXPECT_THAT(GetError(PlaceNodes(model, entries, options)), HasSubstr("at most 64 are chosen"));
+  options.load = {100'000, 160'000};
+  entries[0].role = runtime::Role::kGateway;
+  EXPECT_EQ(count_gateways(), 1);
+  EXPECT_EQ(PlaceNodes(model, entries, options).value().needed_gateway_count, 20);
+}
+
 TEST(PlacementTest, LargeClusterHasOneNodeOnEachHost) {
   std::vector<HostEntry> entries = MakeEntries(47, 3);
   entries[20].core_count = 8;

@@ -7,6 +7,7 @@
 #include "base/files.h"
 #include "base/random.h"
 #include "model/load_network.h"
+#include "plan/gateway_count.h"
 #include "plan/layer_cut.h"
 #include "plan/sizing.h"
 #include "plan/stage_graph.h"
@@ -99,9 +100,9 @@ TEST(PlannerTest, MinorStagesGetNoPartitionOfTheirOwn) {
 TEST(PlannerTest, AnyModelGetsAValidPlacementThatFitsAndUsesEveryServer) {
   Random random(1);
   for (int iteration = 0; iteration < 500; ++iteration) {
-    std::vector<double> counts(random.DrawBelow(iteration % 2 == 0 ? 5 : 200));
-    for (double& count : counts) count = std::pow(2, random.DrawBelow(33));
-    const ModelProfile profile = MakeChain(counts);
+    std::vector<double> sizes(random.DrawBelow(iteration % 2 == 0 ? 5 : 200));
+    for (double& count : sizes) count = std::pow(2, random.DrawBelow(33));
+    const ModelProfile profile = MakeChain(sizes);
     const ModelSize size = profile.GetTotalSize();
     const uint32_t server_count = 1 + random.DrawBelow(500);
     const uint64_t server_bytes = (1 + random.DrawBelow(64)) * kGigabyte;
@@ -113,7 +114,15 @@ TEST(PlannerTest, AnyModelGetsAValidPlacementThatFitsAndUsesEveryServer) {
     if (!placement.ok()) continue;
     ASSERT_TRUE(placement->assignment.Validate(profile.layers.size()).ok());
     EXPECT_EQ(placement->CountServers(), server_count);
-    EXPECT_GE(std::ranges::min(placement->replica_counts), fits_evenly(server_count / 3) ? 3 : 1);
+    // A layer cut may cost half of the groups one replica.
+    for (const uint32_t replica_count : {2, 3}) {
+      if (!fits_evenly(server_count / replica_count)) continue;
+      const std::vector<uint32_t>& counts = placement->replica_counts;
+      EXPECT_GE(std::ranges::min(counts), replica_count - 1);
+      const size_t reduced_count = std::ranges::count(counts, replica_count - 1);
+      EXPECT_LE(2 * reduced_count, counts.size());
+      EXPECT_TRUE(reduced_count == 0 || FindLayerCut(profile, counts.size(), server_bytes / 1.3));
+    }
     for (const ModelSize partition : ListPartitionSizes(profile, placement->assignment)) {
       EXPECT_GT(partition.neuron_count, 0);
       EXPECT_TRUE(FitsServer(partition, size, server_bytes / 1.3));
@@ -146,6 +155,33 @@ TEST_F(SizingTest, ClusterTakesTheFewestPartitionsThatMemoryHolds) {
   EXPECT_EQ(PlanCluster(small_, 960, 4 * kGigabyte, {}).value().partition_count(), 40);
   EXPECT_EQ(DescribeLayout(PlanCluster(stand_in_, 400, 4 * kGigabyte, {.replica_count = 3})),
             "133 x 3");
+}
+
+TEST_F(SizingTest, LayerCutIsKeptAtEveryServerCountThatHoldsIt) {
+  const uint32_t min_count = PlanCluster(full_, 999, 32 * kGigabyte, {}).value().partition_count();
+  for (uint32_t server_count = min_count; server_count <= 4 * min_count; ++server_count) {
+    const Placement placement = PlanCluster(full_, server_count, 32 * kGigabyte, {}).value();
+    ASSERT_EQ(CountPassRequests(full_, placement.assignment), min_count) << server_count;
+    EXPECT_EQ(std::ranges::count(placement.replica_counts, 1U),
+              2 * min_count - std::min(server_count, 2 * min_count));
+  }
+}
+
+TEST_F(SizingTest, GatewayCountFollowsTheLoadTheRequestsAndTheCores) {
+  const auto count_gateways = [&](const model::LayerAssignment& assignment, double multiple,
+                                  uint32_t core_count) {
+    return EstimateGatewayCount(stand_in_, assignment, {25'000 * multiple, 40'000 * multiple},
+                                GatewayLinks::kNetwork, core_count);
+  };
+  const model::LayerAssignment layer_cut = AssignLayers(stand_in_, 40);
+  const auto uniform = model::LayerAssignment::MakeUniform(4, 40);
+  EXPECT_EQ(CountPassRequests(stand_in_, uniform), 120);
+  EXPECT_EQ(CountPassRequests(stand_in_, AssignLayers(stand_in_, 2)), 2);
+  EXPECT_EQ(count_gateways(layer_cut, 0, 3), 1);
+  EXPECT_EQ(count_gateways(layer_cut, 1, 3), 5);
+  EXPECT_EQ(count_gateways(layer_cut, 4, 3), 19);
+  EXPECT_EQ(count_gateways(layer_cut, 4, 1), 21);
+  EXPECT_EQ(count_gateways(uniform, 1, 3), 13);
 }
 
 TEST_F(SizingTest, EveryLayerIsSlicedIfOnlyThatFits) {

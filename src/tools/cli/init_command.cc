@@ -12,6 +12,7 @@
 #include "plan/sizing.h"
 #include "roles/directory_lock.h"
 #include "tools/cli/command.h"
+#include "tools/cli/load_options.h"
 #include "tools/launcher/local_paths.h"
 
 namespace neurocut::tools {
@@ -57,6 +58,31 @@ void PrintControllerWarnings(const cluster::ClusterConfig& config) {
   }
 }
 
+void PrintCapacityWarnings(const plan::ModelProfile& model,
+                           const cluster::NodePlacement& placement) {
+  const plan::Placement& partitions = placement.partitions;
+  if (const size_t count = std::ranges::count(partitions.replica_counts, 1U); count != 0) {
+    fmt::print(
+        "Warning:     {} of the {} partitions have no spare replica, so scoring and training stop "
+        "while one of those servers is down; {} servers would give each a spare\n",
+        count, partitions.partition_count(), partitions.CountServers() + count);
+  }
+  if (const uint32_t count = plan::CountPassRequests(model, partitions.assignment);
+      count >= 2 * partitions.partition_count()) {
+    fmt::print(
+        "Warning:     a pass needs {} requests, because the partitions have slices of several "
+        "stages; more partitions or memory may allow a layer cut, with one for each partition\n",
+        count);
+  }
+  if (const uint32_t count = placement.config.CountNodes(runtime::Role::kGateway);
+      count < placement.needed_gateway_count) {
+    fmt::print(
+        "Warning:     the load needs about {} gateways with a spare, and {} lines have "
+        "role=gateway\n",
+        placement.needed_gateway_count, count);
+  }
+}
+
 void PrintPlacement(const plan::ModelProfile& model, const cluster::NodePlacement& placement,
                     const std::string& directory) {
   const cluster::ClusterConfig& config = placement.config;
@@ -84,9 +110,7 @@ void PrintPlacement(const plan::ModelProfile& model, const cluster::NodePlacemen
     fmt::print("No server:   {} is left over\n", entry.host);
   }
   PrintControllerWarnings(config);
-  if (std::ranges::min(partitions.replica_counts) == 1) {
-    fmt::print("With 1 replica, scoring and training stop while that server is down.\n");
-  }
+  PrintCapacityWarnings(model, placement);
   fmt::print(
       "\nCopy {0}/hosts/HOST to each host. There, for each NAME in its file `nodes`, run:\n"
       "  neurocut node --cluster cluster.toml --name NAME --data-dir DIR\n"
@@ -163,6 +187,7 @@ void AddInitCommand(CLI::App& app) {
       .add_option("--replicas", placement.layout.replica_count,
                   "Copies of each partition (default: all servers, divided by work)")
       ->check(CLI::Range(1U, cluster::kMaxNodeCount));
+  AddLoadOptions(command, placement.load);
   command.add_option("--port", placement.first_http_port, "The first HTTPS port of each host")
       ->capture_default_str();
   command

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "tools/cli/command.h"
+#include "tools/cli/load_options.h"
 #include "tools/cli/node_command.h"
 #include "tools/launcher/run_local_cluster.h"
 
@@ -29,7 +30,10 @@ void AddUpCommand(CLI::App& app) {
             "Partitions (default: servers divided by replicas)");
   command.add_flag("--replan", cluster.replans,
                    "Resize an existing cluster to the placement that a new one would get");
-  add_count("--gateways", cluster.gateway_count, 64, "Gateways (default: 1)");
+  add_count("--gateways", cluster.gateway_count, plan::kMaxPlannedGatewayCount,
+            "Gateways (default: 1, or enough for --score-rate and --train-rate)");
+  AddLoadOptions(command, cluster.load);
+  command.get_option("--gateways")->excludes("--score-rate", "--train-rate");
   command.add_option("--port", cluster.http_port,
                      "The first gateway's port; 0 picks free ports (default: 8470)");
   command.add_flag("--detach", options->is_detached,

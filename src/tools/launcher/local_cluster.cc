@@ -46,12 +46,21 @@ StatusOr<cluster::ClusterConfig> DesignCluster(const LocalClusterOptions& option
   ASSIGN_OR_RETURN(const plan::Placement placement,
                    plan::PlanLocalCluster(model, options.server_count, options.layout, memory_bytes,
                                           CountAvailableCores()));
+  // A gateway's threads grow with the machine, so only its routing thread limits it.
+  const uint32_t gateway_count = options.gateway_count.value_or(plan::EstimateGatewayCount(
+      model, placement.assignment, options.load, plan::GatewayLinks::kLoopback, /*core_count=*/0));
+  if (!options.gateway_count &&
+      gateway_count > std::min<size_t>(CountAvailableCores(), plan::kMaxPlannedGatewayCount)) {
+    return MakeError(kInvalid,
+                     "--score-rate and --train-rate need {} gateways, too many for this machine's "
+                     "{} cores; `neurocut init` plans for several machines",
+                     gateway_count, CountAvailableCores());
+  }
   cluster::ClusterConfig config{.credentials_path = options.is_secure ? "credentials" : ""};
   ASSIGN_OR_RETURN(config.cluster_id, cluster::GenerateClusterId());
   cluster::SetPlacement(placement, ChooseInternalHost(config.cluster_id), config);
-  for (const auto& [role, count] :
-       {std::pair(runtime::Role::kController, kControllerCount),
-        std::pair(runtime::Role::kGateway, options.gateway_count.value_or(1))}) {
+  for (const auto& [role, count] : {std::pair(runtime::Role::kController, kControllerCount),
+                                    std::pair(runtime::Role::kGateway, gateway_count)}) {
     const std::string host =
         role == runtime::Role::kGateway ? "127.0.0.1" : ChooseInternalHost(config.cluster_id);
     for (uint32_t index = 0; index < count; ++index) {

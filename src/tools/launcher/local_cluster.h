@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "cluster/cluster_config.h"
+#include "plan/gateway_count.h"
 #include "plan/planner.h"
 #include "roles/directory_lock.h"
 #include "tools/launcher/local_paths.h"
@@ -22,6 +23,7 @@ struct LocalClusterOptions {
   std::optional<std::string> model;
   std::optional<uint32_t> gateway_count;
   bool is_secure = false;
+  plan::StatedLoad load;  // Chooses the gateway count of a new cluster.
   // Other values than the stored ones resize the cluster.
   std::optional<uint32_t> server_count;
   plan::LayoutRequest layout;
