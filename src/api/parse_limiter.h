@@ -15,6 +15,8 @@ namespace neurocut::api {
 // An iteration of the thread's event loop reads each connection once, so iterations grow with that
 // queue. The limiter then bounds the body bytes that are parsed from one read, equally for all
 // connections. The first score of a read is always parsed.
+//
+// Training gets a fixed part of each iteration, and its other bodies go to the background parser.
 class ParseLimiter {
  public:
   // `schedule_finish` must cause a call of FinishIteration after the reads that are ready now.
@@ -22,6 +24,8 @@ class ParseLimiter {
       : latency_target_(latency_target), schedule_finish_(std::move(schedule_finish)) {}
 
   bool AdmitScore(TimePoint now, uint64_t connection_id, size_t body_bytes);
+  // Returns false if the body must be parsed on another thread.
+  bool AdmitInlineTraining(size_t body_bytes);
   // `cpu_time` is the total of the calling thread.
   void FinishIteration(TimePoint now, Duration cpu_time);
 
@@ -32,7 +36,10 @@ class ParseLimiter {
     size_t read_bytes = 0;                      // Of its admitted bodies.
     size_t max_read_bytes = 0;
     Duration parse_duration{};  // Without the last score of each read.
+    size_t training_bytes = 0;
   };
+
+  Iteration& GetIteration();
 
   const Duration latency_target_;
   std::move_only_function<void()> schedule_finish_;
@@ -42,6 +49,7 @@ class ParseLimiter {
   Duration last_parse_duration_{};
   TimePoint finish_time_ = kDistantPast;  // Of the last iteration.
   Duration finish_cpu_time_{};
+  double busy_share_ = 0;  // Of the thread's recent time.
   TimePoint grace_end_time_ = kDistantPast;  // No limit starts before it.
 };
 

@@ -116,9 +116,11 @@ void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_vi
     return;
   }
   const size_t request_index = requests_.size() - 1;
-  if (std::optional<ParsedBody> parsed = thread_.parser.ParseWithinBudget(
-          type, body, header_length, {server_.options.limits.max_inline_body_bytes})) {
-    return SubmitBody(request_index, *std::move(parsed), requests_.back().received_at);
+  if (type != BodyType::kTrainJson || thread_.parse_limiter.AdmitInlineTraining(body.size())) {
+    if (std::optional<ParsedBody> parsed = thread_.parser.ParseWithinBudget(
+            type, body, header_length, {server_.options.limits.max_inline_body_bytes})) {
+      return SubmitBody(request_index, *std::move(parsed), requests_.back().received_at);
+    }
   }
   is_parsing_ = true;
   // The job charges the body itself, because it may outlive the pipeline.

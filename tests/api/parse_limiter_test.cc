@@ -66,6 +66,31 @@ TEST_F(ParseLimiterTest, OverloadKeepsIterationsShortAndSparesALightConnection) 
   EXPECT_EQ(RunFor(5s, 70'000).refused_count, 0);
 }
 
+TEST_F(ParseLimiterTest, OverloadOfAnIdleThreadIsLimitedAtOnce) {
+  for (const Duration gap : {30ms, 3000ms}) {
+    for (int index = 0; index < 100; ++index) {
+      now_ += gap;
+      EXPECT_TRUE(limiter_.AdmitScore(now_, /*connection_id=*/0, /*body_bytes=*/800));
+      is_finish_scheduled_ = false;
+      limiter_.FinishIteration(now_, cpu_time_ += 10us);
+    }
+    std::ranges::fill(send_times_, now_);
+    EXPECT_GT(RunFor(100ms, 210'000).refused_count, 0) << ToSeconds(gap);
+  }
+}
+
+TEST_F(ParseLimiterTest, TrainingGetsAFixedPartOfEachIteration) {
+  for (const auto& [body_bytes, expected_count] : {std::pair(40'000, 3), std::pair(200'000, 1)}) {
+    int inline_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      inline_count += limiter_.AdmitInlineTraining(body_bytes) ? 1 : 0;
+    }
+    EXPECT_EQ(inline_count, expected_count);
+    ASSERT_TRUE(std::exchange(is_finish_scheduled_, false));
+    limiter_.FinishIteration(now_, cpu_time_);
+  }
+}
+
 TEST_F(ParseLimiterTest, StallsCauseNoRefusal) {
   RunFor(10s, 70'000);
   for (const Duration stall_duration : {5ms, 20ms, 100ms, 1500ms}) {
