@@ -19,7 +19,8 @@ constexpr Duration kBusyWindow = 200ms;
 // Parsing this much takes about half a millisecond.
 constexpr size_t kMaxInlineTrainingBytes = 128 << 10;
 constexpr Duration kMaxStallDuration = runtime::kMaxVersionAge;
-constexpr auto kMaxGraceDuration = std::chrono::round<Duration>(kMaxGraceFactor * kMaxStallDuration);
+constexpr auto kMaxGraceDuration =
+    std::chrono::round<Duration>(kMaxGraceFactor * kMaxStallDuration);
 
 }  // namespace
 
@@ -64,15 +65,17 @@ void ParseLimiter::FinishIteration(TimePoint now, Duration cpu_time) {
   const Iteration iteration = *std::exchange(iteration_, std::nullopt);
   // The queue behind a stall of this thread, the network or the clients drains without refusals.
   // After a longer gap, the requests are a new load.
-  const Duration duration = now - std::max(std::exchange(finish_time_, now), now - kMaxStallDuration);
+  const Duration duration =
+      now - std::max(std::exchange(finish_time_, now), now - kMaxStallDuration);
   const Duration busy_duration = cpu_time - std::exchange(finish_cpu_time_, cpu_time);
   if (duration < kMaxStallDuration && duration - busy_duration > latency_target_ * kMaxParseShare) {
     const double grace_factor = kMaxGraceFactor * std::min(1.0, 2 * busy_share_);
     const auto grace = std::chrono::round<Duration>(grace_factor * (duration - busy_duration));
     grace_end_time_ = std::min(std::max(grace_end_time_, now) + grace, now + kMaxGraceDuration);
   }
-  busy_share_ = (busy_share_ * ToSeconds(kBusyWindow) + ToSeconds(std::min(busy_duration, duration))) /
-                ToSeconds(kBusyWindow + duration);
+  busy_share_ =
+      (busy_share_ * ToSeconds(kBusyWindow) + ToSeconds(std::min(busy_duration, duration))) /
+      ToSeconds(kBusyWindow + duration);
   const double share = ToSeconds(iteration.parse_duration) / ToSeconds(latency_target_);
   last_parse_duration_ = iteration.parse_duration;
   if (iteration.max_read_bytes == 0) return;  // It had no score.

@@ -10,7 +10,7 @@
 namespace neurocut::api {
 
 // Refuses scores before their bodies are parsed, when one serving thread cannot keep up. Its queue
-// is then in the socket buffers, where admission control cannot see it (journal/admission.md).
+// is then in the socket buffers, where admission control cannot see it (journal/overload.md).
 //
 // An iteration of the thread's event loop reads each connection once, so iterations grow with that
 // queue. The limiter then bounds the body bytes that are parsed from one read, equally for all
@@ -49,7 +49,7 @@ class ParseLimiter {
   Duration last_parse_duration_{};
   TimePoint finish_time_ = kDistantPast;  // Of the last iteration.
   Duration finish_cpu_time_{};
-  double busy_share_ = 0;  // Of the thread's recent time.
+  double busy_share_ = 0;                    // Of the thread's recent time.
   TimePoint grace_end_time_ = kDistantPast;  // No limit starts before it.
 };
 

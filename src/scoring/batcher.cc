@@ -177,9 +177,6 @@ void Batcher::AdvanceQueue(ClassQueue& queue, TimePoint now) {
   for (MicroBatch& batch : queue.batches) batch.Advance(now);
   RemoveFinishedBatches(queue, now);
   if (now >= GetNextCutTime(queue)) CutMicroBatches(queue, now);
-  if (const auto& record = versions_.snapshot().record) {
-    queue.context.admission.ObserveClusterTime(now, record->elapsed_ms() * 1ms);
-  }
   if (!queue.context.admission.UpdateEstimates(now)) return;
   for (MicroBatch& batch : queue.batches) batch.ShedRequests();
 }

@@ -43,7 +43,7 @@ MicroBatch::MicroBatch(BatchContext& context, std::vector<PendingScore> requests
 void MicroBatch::Answer(PendingScore& request, TimePoint now, Outcome outcome,
                         StatusOr<runtime::ScoreReply> reply) {
   --unanswered_count_;
-  context_.admission.Release(now, request.ticket, outcome);
+  context_.admission.Release(now, request.ticket, outcome, delays_);
   std::exchange(request.on_reply, nullptr)(std::move(reply));
 }
 
@@ -87,6 +87,7 @@ bool MicroBatch::StartPass(uint64_t max_size) {
   if (job_ && !job_->has_waiting_rows()) return false;
   DropCancelledRequests();
   if (is_finished() || (!job_ && !CreateJob())) return false;
+  if (!is_repeated_) pass_wait_ = context_.environment.GetTime() - stage_times_.cut_time;
   job_->StartPass(max_size);
   return true;
 }
@@ -123,12 +124,17 @@ void MicroBatch::Advance(TimePoint now) {
     stage_times_.read_end_time = now;
     if (job_ && job_version_.version < newest.current.version &&
         job_->record().state() != newest.record->state()) {
-      job_.reset();
+      DiscardJob();
     }
   }
   if (job_) AdvanceJob(now);
   if (now >= next_deadline_) ExpireRequests(now);
   if (now >= GetRefusalTime()) RefuseLateRequests();
+}
+
+void MicroBatch::DiscardJob() {
+  job_.reset();
+  is_repeated_ = true;
 }
 
 runtime::CurrentVersion MicroBatch::GetReplyVersion() const {
@@ -144,12 +150,13 @@ void MicroBatch::AdvanceJob(TimePoint now) {
     stage_times_.pass_end_time = now;
     stage_times_.pass_start_time = job_->pass_start_time();
     stage_times_.hops = job_->hop_durations();
+    delays_ = {pass_wait_ + job_->delays().server_queue, job_->delays().transit};
   }
   if (!read_result_ || job_version_.version > context_.versions.snapshot().current.version) return;
   if (now - GetReplyVersion().committed_after >= runtime::kMaxVersionAge ||
       (!job_->is_finished() &&
        IsRolledBack(job_->record(), *context_.versions.GetPassVersion().record))) {
-    job_.reset();
+    DiscardJob();
   } else if (job_->is_finished()) {
     AnswerRequests(now);
   }

@@ -61,6 +61,7 @@ class MicroBatch {
   void DropCancelledRequests();
   // Returns whether there is a job.
   bool CreateJob();
+  void DiscardJob();
   // The newest version that is known to have the job's parameters. Requires read_result_.
   runtime::CurrentVersion GetReplyVersion() const;
   void AdvanceJob(TimePoint now);
@@ -80,6 +81,9 @@ class MicroBatch {
   std::unique_ptr<ScoringJob> job_;
   runtime::CurrentVersion job_version_;
   runtime::ScoreStageTimes stage_times_;
+  bool is_repeated_ = false;  // An earlier job had too old a version.
+  Duration pass_wait_{};      // From the cut until the first job started its last pass.
+  AdmissionController::Delays delays_;
 };
 
 }  // namespace neurocut::scoring

@@ -10,7 +10,6 @@
 
 #include "base/random.h"
 #include "runtime/gateway_service.h"
-#include "tests/simulation/known_issue.h"
 #include "tests/simulation/seeds.h"
 
 namespace neurocut::scoring {
@@ -39,6 +38,9 @@ class QueueModel {
   explicit QueueModel(size_t gateway_count = 1, uint64_t seed = 1)
       : gateways_(gateway_count, AdmissionController(tuning_)), random_(seed) {}
 
+  // No server then reports the queue.
+  void MoveQueueToLink() { is_queue_in_link_ = true; }
+
   Result RunFor(Duration duration, const Conditions& conditions) {
     Result result;
     double admitted_count = 0;
@@ -64,6 +66,7 @@ class QueueModel {
         }
         const auto row_count = static_cast<uint32_t>(tickets.size());
         result.refused_count += offered_count - row_count;
+        const Duration queue_delay = std::max(idle_time_ - cluster_time_, 0ns);
         idle_time_ = std::max(idle_time_, cluster_time_) +
                      std::chrono::duration_cast<Duration>(1s * (row_count / conditions.capacity));
         const Duration stall = random_.DrawBool(conditions.stall_probability) ? 60ms : 0ms;
@@ -71,7 +74,9 @@ class QueueModel {
             idle_time_ + conditions.delay +
             Duration(random_.DrawBelow(conditions.delay.count() * 3 / 10)) + stall +
             static_cast<int64_t>(gateway_index) * 500us;
-        passes_.emplace(answer_time, std::move(tickets));
+        AdmissionController::Delays delays{queue_delay, conditions.delay};
+        if (is_queue_in_link_) delays = {.transit = queue_delay + conditions.delay};
+        passes_.emplace(answer_time, Pass{std::move(tickets), delays});
         admitted_count += row_count;
         if (answer_time - cluster_time_ >= 50ms) miss_count += row_count;
       }
@@ -82,28 +87,32 @@ class QueueModel {
   }
 
  private:
+  struct Pass {
+    std::vector<AdmissionController::Ticket> tickets;
+    AdmissionController::Delays delays;
+  };
+
   void FinishPasses() {
     for (; !passes_.empty() && passes_.begin()->first <= cluster_time_;
          passes_.erase(passes_.begin())) {
-      for (const AdmissionController::Ticket& ticket : passes_.begin()->second) {
-        gateways_[ticket.connection_id].Release(now_, ticket,
-                                                AdmissionController::Outcome::kServed);
+      const Pass& pass = passes_.begin()->second;
+      for (const AdmissionController::Ticket& ticket : pass.tickets) {
+        gateways_[ticket.connection_id].Release(now_, ticket, AdmissionController::Outcome::kServed,
+                                                pass.delays);
       }
     }
-    for (AdmissionController& gateway : gateways_) {
-      gateway.ObserveClusterTime(now_, cluster_time_.time_since_epoch());
-      gateway.UpdateEstimates(now_);
-    }
+    for (AdmissionController& gateway : gateways_) gateway.UpdateEstimates(now_);
   }
 
   const runtime::Tuning tuning_;
   std::vector<AdmissionController> gateways_;
   Random random_;
+  bool is_queue_in_link_ = false;
   uint64_t unsent_count_ = 0;
   TimePoint now_{1000s};
   TimePoint cluster_time_;  // Stops during a stall. The following times are on this clock.
   TimePoint idle_time_;
-  std::multimap<TimePoint, std::vector<AdmissionController::Ticket>> passes_;  // By answer time.
+  std::multimap<TimePoint, Pass> passes_;  // By answer time.
 };
 
 // The parameters are the seed and the latency of an idle cluster.
@@ -111,17 +120,10 @@ class AdmissionControllerTest : public testing::TestWithParam<std::tuple<uint64_
  protected:
   static constexpr double kPassingRate = 16'000;
   static constexpr double kLightRate = 100;
-  static constexpr double kMaxKnownIssueMissShare = 0.015;  // The other cases must be below 0.01.
 
   QueueModel::Result RunFor(Duration duration, QueueModel::Conditions conditions) {
     conditions.delay += std::get<Duration>(GetParam());
     return model_.RunFor(duration, conditions);
-  }
-
-  // For an expected failure, which asserts that this one case violates its limit
-  // (journal/bug-admission-limits-hold-for-few-seeds.md).
-  static bool IsKnownIssue(uint64_t seed, Duration idle_latency) {
-    return GetParam() == std::tuple(seed, idle_latency);
   }
 
   // Returns the count of refusals.
@@ -134,21 +136,17 @@ class AdmissionControllerTest : public testing::TestWithParam<std::tuple<uint64_
     return refused_count + RunFor(run_duration, {offered_rate}).refused_count;
   }
 
- private:
   QueueModel model_{/*gateway_count=*/1, std::get<uint64_t>(GetParam())};
 };
 
 TEST_P(AdmissionControllerTest, OverloadKeepsLatencyAndThroughput) {
   EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
   RunFor(1s, {3 * kPassingRate});
-  int late_window_count = 0;
   for (int window = 0; window < 30; ++window) {
     const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
-    late_window_count += result.miss_share >= 0.01 ? 1 : 0;
-    EXPECT_LT(result.miss_share, kMaxKnownIssueMissShare);
+    EXPECT_LT(result.miss_share, 0.01);
     EXPECT_GT(result.throughput, 0.9 * kPassingRate);
   }
-  EXPECT_EQ(late_window_count, IsKnownIssue(15, 27ms) ? 1 : 0);
   RunFor(2s, {kPassingRate});
   EXPECT_EQ(RunFor(10s, {kPassingRate}).refused_count, 0);
 }
@@ -157,20 +155,19 @@ TEST_P(AdmissionControllerTest, BriefSpareCapacityDoesNotEndTheLimit) {
   RunFor(5s, {kPassingRate / 2});
   RunFor(10s, {1.5 * kPassingRate});
   RunFor(4s, {.offered_rate = 1.5 * kPassingRate, .capacity = 40'000});
-  EXPECT_EQ(RunFor(300ms, {1.5 * kPassingRate}).refused_count == 0, IsKnownIssue(25, 3ms));
+  EXPECT_GT(RunFor(300ms, {1.5 * kPassingRate}).refused_count, 0);
 }
 
 TEST_P(AdmissionControllerTest, SlightOverloadIsDetectedWithinSeconds) {
   RunFor(5s, {kPassingRate});
-  EXPECT_EQ(RunFor(4s, {21'000}).refused_count == 0, IsKnownIssue(5021, 27ms));
-  EXPECT_EQ(RunFor(10s, {21'000}).miss_share < 0.01, !IsKnownIssue(5021, 27ms));
+  EXPECT_GT(RunFor(4s, {21'000}).refused_count, 0);
+  EXPECT_LT(RunFor(10s, {21'000}).miss_share, 0.01);
 }
 
 TEST_P(AdmissionControllerTest, OverloadFromTheFirstRequest) {
   RunFor(5s, {3 * kPassingRate});
   const QueueModel::Result result = RunFor(10s, {3 * kPassingRate});
-  EXPECT_EQ(result.miss_share >= 0.01, IsKnownIssue(21, 27ms)) << result.miss_share;
-  EXPECT_LT(result.miss_share, kMaxKnownIssueMissShare);
+  EXPECT_LT(result.miss_share, 0.01);
   EXPECT_GT(result.throughput, 0.9 * kPassingRate);
 }
 
@@ -240,7 +237,7 @@ TEST_P(AdmissionControllerTest, StallsThatNoLimitRemovesDoNotLatchTheLimit) {
   RunFor(30s, overload);
   EXPECT_GT(RunFor(10s, overload).throughput, 0.4 * kPassingRate);
   RunFor(2s, passing);
-  EXPECT_EQ(RunFor(10s, passing).refused_count != 0, IsKnownIssue(6167, 27ms));
+  EXPECT_EQ(RunFor(10s, passing).refused_count, 0);
 }
 
 TEST_P(AdmissionControllerTest, SlowStartDoesNotLatchTheLimit) {
@@ -273,9 +270,40 @@ TEST_P(AdmissionControllerTest, SlowerNetworkIsNotAnOverloadForLong) {
   EXPECT_EQ(RunFor(10s, slow).refused_count, 0);
 }
 
+TEST_P(AdmissionControllerTest, SaturatedLinkIsAnOverload) {
+  model_.MoveQueueToLink();
+  EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
+  RunFor(1s, {3 * kPassingRate});
+  const QueueModel::Result result = RunFor(20s, {3 * kPassingRate});
+  EXPECT_GT(result.throughput * (1 - result.miss_share), 0.95 * kPassingRate);
+  RunFor(1s, {kPassingRate});
+  EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, NetworkThatSlowsInAnOverloadDoesNotLatchTheLimit) {
+  RunFor(5s, {3 * kPassingRate});
+  const QueueModel::Conditions slow{.offered_rate = kPassingRate, .delay = 60ms};
+  RunFor(5s, slow);
+  EXPECT_EQ(RunFor(5s, slow).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, SlowHostsCauseNoRefusalFromTheFirstRequest) {
+  Random random(std::get<uint64_t>(GetParam()));
+  for (int index = 0; index < 100; ++index) {
+    const Duration delay = 30ms + 1ms * random.DrawBelow(130);
+    ASSERT_EQ(RunFor(100ms, {kPassingRate, 10 * kPassingRate, delay}).refused_count, 0) << index;
+  }
+}
+
+TEST_P(AdmissionControllerTest, StallSoonAfterAnOverloadCausesNoRefusal) {
+  RunFor(10s, {3 * kPassingRate});
+  RunFor(1s, {kPassingRate});
+  EXPECT_EQ(StallAndResume(kPassingRate, 300ms, 3s, /*is_client_stalled=*/false), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(IdleLatencies, AdmissionControllerTest,
                          testing::Combine(ListSeeds(30), testing::Values(3ms, 27ms)));
-INSTANTIATE_TEST_SUITE_P(KnownIssueSeeds, AdmissionControllerTest,
+INSTANTIATE_TEST_SUITE_P(RegressionSeeds, AdmissionControllerTest,
                          testing::Combine(testing::Values(5021, 6167), testing::Values(27ms)));
 
 // The parameter is the least delay of a pass. The means are 20, 30 and 40 ms.
@@ -297,11 +325,13 @@ class NoisyNetworkTest : public testing::TestWithParam<Duration> {
   }
 
   // Each set must meet the limits by itself. The first varies only the noise.
-  static std::array<std::vector<Seeds>, 2> ListSeedSets() {
+  static std::array<std::vector<Seeds>, 4> ListSeedSets() {
     std::vector<Seeds> fixed_model_seeds(20);
     for (uint64_t seed = 0; Seeds & seeds : fixed_model_seeds)
       seeds = {.noise = seed++, .model = 1};
-    return {fixed_model_seeds, PairSeeds(ListSeeds(kSeedCount))};
+    return {fixed_model_seeds, PairSeeds(ListSeeds(kSeedCount)),
+            PairSeeds(testing::Range<uint64_t>(70'001, 70'001 + kSeedCount)),
+            PairSeeds(testing::Range<uint64_t>(2023, 2023 + kSeedCount))};
   }
 
   // The delay drifts by a third. The cluster, or the gateway with it, also stalls for 2 to 64 ms
@@ -395,26 +425,6 @@ TEST_P(NoisyNetworkTest, RecurringStallsDoNotLatchTheLimit) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, NoisyNetworkTest, testing::Values(17ms, 26ms, 35ms));
-
-using KnownIssueOfNoisyNetworkTest = NoisyNetworkTest;
-
-// The limit of the test above should hold for these seeds too. This test fails once it does.
-TEST_P(KnownIssueOfNoisyNetworkTest, KnownIssueMoreThanTheExcessIsRefused) {
-  const auto seeds = testing::Range<uint64_t>(70'001, 70'001 + kSeedCount);
-  const RefusedShares shares = MeasureRefusedShares(PairSeeds(seeds));
-  EXPECT_GE(shares.mean_of_passing_load, 0.003);
-  EXPECT_LT(shares.mean_of_passing_load, 0.02);
-}
-
-TEST_P(KnownIssueOfNoisyNetworkTest, KnownIssueTooMuchOfAnOverloadIsRefused) {
-  simulation::ExpectKnownViolation(2023, [](uint64_t seed) {
-    const double share = MeasureRefusedShares({Seeds{seed}}).max_of_overload;
-    EXPECT_LT(share, 0.75);
-    return share >= 0.7;
-  });
-}
-
-INSTANTIATE_TEST_SUITE_P(Delays, KnownIssueOfNoisyNetworkTest, testing::Values(35ms));
 
 // A gateway that admits little still sees the queue that the others cause.
 TEST(SharedQueueTest, GatewaysDoNotTakeEachOthersQueueForTheBaseLatency) {

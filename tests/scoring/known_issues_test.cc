@@ -7,32 +7,8 @@
 namespace neurocut::scoring {
 namespace {
 
-constexpr double kCapacity = LoadedCluster::kCapacity;
-
 size_t CountRefusals(const Client& client) {
   return client.CountAnswers(StatusCode::kResourceExhausted);
-}
-
-// Stalls every server for 100 ms, `delay` after the start of a load that they can carry.
-size_t CountRefusalsAfterStall(Duration delay, uint64_t seed) {
-  LoadedCluster run({}, seed);
-  const Client& client = run.AddClient({.rows_per_second = 0.6 * kCapacity});
-  run.scheduler().RunFor(delay);
-  for (const NodeId server : run.cluster().topology().ListGroupMembers(PartitionId(0))) {
-    run.cluster().Pause(server, 100ms);
-  }
-  run.FinishLoad(500ms);
-  return CountRefusals(client);
-}
-
-// journal/bug-early-stall-counts-as-overload.md
-TEST(KnownIssueTest, StallAtTheStartOfAPassingLoadGetsScoresRefused) {
-  size_t refusal_count = 0;
-  // About every second seed shows it.
-  for (uint64_t seed = 1; seed <= 16 && refusal_count <= 100; ++seed) {
-    refusal_count = CountRefusalsAfterStall(5ms, seed);
-  }
-  EXPECT_GT(refusal_count, 100);
 }
 
 // journal/bug-large-values-become-live-class.md

@@ -4,12 +4,9 @@
 #include <stop_token>
 
 #include "tests/scoring/loaded_cluster.h"
-#include "tests/simulation/known_issue.h"
 
 namespace neurocut::scoring {
 namespace {
-
-using simulation::ExpectKnownViolation;
 
 constexpr double kPassingRate = 0.7 * LoadedCluster::kCapacity;
 constexpr double kModerateRate = kPassingRate / 2;
@@ -57,22 +54,22 @@ INSTANTIATE_TEST_SUITE_P(Requests, OverloadTest,
                                          std::pair(1U, Duration(100ms))));
 
 // docs/failures.md requires 99% of the requests to be answered or refused within 100 ms.
-TEST(KnownIssueOfOverloadTest, KnownIssueRequestsOfManyRowsAreSlowInTheFirstSecond) {
-  // About one seed in 20 shows it.
-  for (const auto& [row_count, first_seed] : {std::pair(64U, 90'006), std::pair(65U, 90'018)}) {
-    SCOPED_TRACE(row_count);
-    ExpectKnownViolation(first_seed, [row_count](uint64_t seed) {
-      LoadedCluster run({}, seed);
-      run.AddClient({.rows_per_second = kPassingRate, .row_count = row_count});
-      run.scheduler().RunFor(1s);
-      const Client& excess =
-          run.AddClient({.rows_per_second = 2 * kPassingRate, .row_count = row_count});
-      const TimePoint end_time = run.scheduler().now() + 1s;
-      run.FinishLoad(1100ms);
-      return excess.GetShare(IsSlow, end_time) >= 0.01;
-    });
-  }
+class FirstSecondTest : public testing::TestWithParam<std::tuple<uint32_t, uint64_t>> {};
+
+TEST_P(FirstSecondTest, RequestsOfManyRowsAreAnsweredPromptly) {
+  const auto [row_count, seed] = GetParam();
+  LoadedCluster run({}, seed);
+  run.AddClient({.rows_per_second = kPassingRate, .row_count = row_count});
+  run.scheduler().RunFor(1s);
+  const Client& excess =
+      run.AddClient({.rows_per_second = 2 * kPassingRate, .row_count = row_count});
+  const TimePoint end_time = run.scheduler().now() + 1s;
+  run.FinishLoad(1100ms);
+  EXPECT_LT(excess.GetShare(IsSlow, end_time), 0.01);
 }
+
+INSTANTIATE_TEST_SUITE_P(RowCountsAndSeeds, FirstSecondTest,
+                         testing::Combine(testing::Values(64, 65), simulation::ListSeeds(2)));
 
 TEST(SlightOverloadTest, ExcessIsRefusedInsteadOfSlow) {
   LoadedCluster run;
@@ -114,6 +111,23 @@ TEST(PassingLoadTest, PausedNodesCauseNoRefusal) {
   run.FinishLoad(1500ms);
   EXPECT_EQ(client.CountAnswers(StatusCode::kOk), client.exchanges.size());
 }
+
+// The parameter is the seed.
+class EarlyStallTest : public testing::TestWithParam<uint64_t> {};
+
+// The gateway has not yet seen the cluster carry any load.
+TEST_P(EarlyStallTest, CausesNoRefusal) {
+  LoadedCluster run({}, GetParam());
+  const Client& client = run.AddClient({.rows_per_second = 0.6 * LoadedCluster::kCapacity});
+  run.scheduler().RunFor(5ms);
+  for (const NodeId server : run.cluster().topology().ListGroupMembers(PartitionId(0))) {
+    run.cluster().Pause(server, 100ms);
+  }
+  run.FinishLoad(500ms);
+  EXPECT_EQ(client.CountAnswers(StatusCode::kResourceExhausted), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, EarlyStallTest, simulation::ListSeeds(8));
 
 TEST(PassingLoadTest, StallThatOutlastsTheTimeoutCausesNoRefusal) {
   LoadedCluster run;
@@ -280,12 +294,7 @@ double MeasureSlowShareBesideLargeRequests(uint64_t seed) {
 
 TEST(BulkScoringTest, LargeRequestsFillAnIdleClusterAndLetSmallOnesPass) {
   EXPECT_EQ(MeasureSlowShareBesideLargeRequests(simulation::GetFirstSeed()), 0);
-}
-
-// About one seed in 20 shows it (journal/bug-admission-limits-hold-for-few-seeds.md).
-TEST(BulkScoringTest, KnownIssueLargeRequestsDelaySmallOnes) {
-  ExpectKnownViolation(90'019,
-                       [](uint64_t seed) { return MeasureSlowShareBesideLargeRequests(seed) > 0; });
+  EXPECT_EQ(MeasureSlowShareBesideLargeRequests(90'019), 0);
 }
 
 // The pipeline would otherwise have to score the overtaking requests again.

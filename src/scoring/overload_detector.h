@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+
+namespace neurocut::scoring {
+
+// Less work in flight is not a queue.
+inline constexpr double kMinQueueSize = 32;
+
+// Decides whether a gateway is offered more work than the cluster can carry
+// (journal/queue-delay.md). Sizes are in standard rows, and rates in standard rows a second.
+//
+// An overload is a queue that grows. Latency without a queue, as on slow hosts, is none. Nor is the
+// queue behind a stall, which shrinks once answers resume.
+class OverloadDetector {
+ public:
+  // What has happened since the last update. It ends with an answer.
+  struct Interval {
+    Duration duration{};
+    Duration gap{};  // The part of `duration` for which the update waited for an answer.
+    double offered_count = 0;
+    double offered_size = 0;
+    double served_size = 0;
+    double drain_rate = 0;          // The throughput while the recent answers were in flight.
+    double max_excess_seconds = 0;  // A queue may grow by this much work.
+    // The recent answers' mean queue delay, as a share of the one that makes them late.
+    double queue_share = 0;
+    bool has_queue = false;  // Most recent answers have waited in one.
+  };
+
+  // With `awaits_failover`, a queue may grow for seconds at a load that the cluster has lately
+  // carried.
+  explicit OverloadDetector(bool awaits_failover) : awaits_failover_(awaits_failover) {}
+
+  bool is_overloaded() const { return is_overloaded_; }
+  // A decaying maximum of the throughput.
+  double peak_throughput() const { return peak_throughput_; }
+  // A load below this rate is no overload.
+  double GetCarriedRate() const;
+
+  // `is_idle` means that no request is in flight.
+  void ObserveArrival(TimePoint now, bool is_idle);
+  void Update(TimePoint now, const Interval& interval);
+
+ private:
+  // The totals since a queue has formed.
+  struct Episode {
+    double owed_size = 0;       // What stalled clients had yet to send at its start.
+    bool is_continued = false;  // The queue has outlasted an earlier episode.
+    Duration duration{};
+    double offered_size = 0;
+    double served_size = 0;
+    Duration max_gap{};  // It may have been a stall.
+  };
+
+  // The size by which the offered work may exceed what `rate` serves.
+  double GetMaxExcess(double rate) const;
+  void StartEpisode(TimePoint now, bool is_continued);
+  void UpdateEpisode(TimePoint now, const Interval& interval);
+  void UpdateOverload(TimePoint now, const Interval& interval);
+
+  const bool awaits_failover_;
+
+  double throughput_ = 0;
+  double peak_throughput_ = 0;
+  double offered_rate_ = 0;
+  double request_rate_ = 0;
+  double max_excess_seconds_ = 0;
+
+  TimePoint arrival_time_ = kDistantPast;  // Of the last request.
+  // The work that did not arrive during the last gaps between requests, and may follow in a burst.
+  double owed_size_ = 0;
+  TimePoint owed_until_ = kDistantPast;
+
+  std::optional<Episode> episode_;  // Absent in an overload.
+
+  bool is_overloaded_ = false;
+  double excess_size_ = 0;               // In an overload: offered beyond peak_throughput_.
+  TimePoint queue_time_ = kDistantPast;  // When an overload last had a queue.
+  double overload_throughput_ = 0;       // The mean until queue_time_.
+};
+
+}  // namespace neurocut::scoring
