@@ -23,6 +23,7 @@ Now a bulk request that has waited 100 ms on a server gets training's usual shar
 
 **Cost.** Beside a bulk backlog on saturated servers, training gets half of the slices instead of four fifths. With all three classes, live scoring gets 67% instead of 76%.
 
-**Still open.** In 3 of 30 seeds, an attempt with a paused scorer is discarded, earlier because its step passed 1 s and was split. No score is refused, and the commit gap holds. Of 70 further seeds, 2 showed it. `KnownIssuePausedScorerGetsAnAttemptDiscarded` is its expected failure.
+**A discarded attempt.** In 3 of 30 seeds, an attempt with a paused scorer is discarded, earlier because its step passed 1 s and was split. No score is refused, and the commit gap holds. Of 70 further seeds, 2 showed it.
 In seed 9001, the step is split as too slow 37 ms before the paused scorer is removed. With no split during preparation, a search of 280 s from that seed on found no discarded attempt, and the other scenarios passed.
 That change was not kept. No empty step commits during a stalled attempt, so a stall without a suspect could last for the 5 s of `progress_timeout`, and scores would be refused as stale.
+The later fix splits no step whose passes have finished and whose preparation has made progress within the link timeout. `CommitGapSeedsTest.PausedScorerGetsNoLongAttemptDiscarded` has the seed that last showed it.

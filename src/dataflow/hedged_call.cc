@@ -54,7 +54,7 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
   FailureDetector& detector = selector_.detector();
   const TimePoint now = detector.GetTime();
   const auto is_unresponsive = [&](const Request& request) {
-    return detector.IsUnresponsive(request.node);
+    return detector.IsUnresponsive(request.node) || selector_.late_servers().Contains(request.node);
   };
   const Duration hedge_delay = may_hedge ? hedge_delay_ : 2 * hedge_delay_;
   if (now >= resend_time_) {

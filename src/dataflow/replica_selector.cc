@@ -17,7 +17,7 @@ Duration ReplicaSelector::NodeState::EstimateLatency(TimePoint now) const {
 }
 
 bool ReplicaSelector::IsLate(NodeId node, Duration max_wait) const {
-  return detector_.GetWaitDuration(node) > max_wait ||
+  return late_servers_.Contains(node) || detector_.GetWaitDuration(node) > max_wait ||
          detector_.GetTime() < nodes_[node.value()].refusal_time + detector_.tuning().pause_timeout;
 }
 

@@ -21,8 +21,13 @@ class ReplicaSelector {
   // No server outside `view` is chosen.
   void set_view(runtime::ServerSet view) { view_ = std::move(view); }
 
+  // Another node has found `servers` late.
+  void set_late_servers(runtime::ServerSet servers) { late_servers_ = std::move(servers); }
+  const runtime::ServerSet& late_servers() const { return late_servers_; }
+
   TimePoint GetRefusalTime(NodeId node) const { return nodes_[node.value()].refusal_time; }
-  // Whether `node` has refused a request lately, or has sent nothing for `max_wait` after one.
+  // Whether `node` is in late_servers(), has refused a request lately, or has sent nothing for
+  // `max_wait` after one.
   bool IsLate(NodeId node, Duration max_wait) const;
   // A late node is chosen only if no other remains.
   std::optional<NodeId> ChooseNode(const Route& route, const runtime::ServerSet& excluded,
@@ -49,6 +54,7 @@ class ReplicaSelector {
 
   FailureDetector& detector_;
   runtime::ServerSet view_;
+  runtime::ServerSet late_servers_;
   std::vector<NodeState> nodes_;  // By node id.
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "dataflow/replica_weights.h"
 
 namespace neurocut::dataflow {
@@ -23,11 +24,13 @@ RoutedPass::RoutedPass(Router& router, PassOptions options, PassInput input)
   *request.mutable_attempt() = options_.attempt;
   request.set_rank(options_.rank);
   request.set_is_replay(options_.is_replay);
+  request.set_is_retained(options_.is_retained);
 }
 
 RoutedPass::~RoutedPass() { router_.passes_.erase(id_); }
 
 HedgePolicy& RoutedPass::GetHedgePolicy() const {
+  if (pass_.hop().is_backward) return router_.backward_hedge_policies_[pass_.hop().stage_index];
   return router_.hedge_policies_[pass_.hop().stage_index][options_.pass_class];
 }
 
@@ -50,19 +53,24 @@ void RoutedPass::StartHop() {
   request_.mutable_stage_request()->set_is_backward(hop.is_backward);
   if (!hop.is_backward) stage_servers_.emplace_back(hop.partitions.size());
   NEUROCUT_CHECK(hop.stage_index < stage_servers_.size());
+  if (options_.is_retained) {
+    forward_hops_.resize(hop.stage_index + 1);
+    forward_hops_.back().resize(hop.partitions.size());
+  }
   const Duration hedge_delay = GetHedgePolicy().GetDelay(
       router_.detector_.tuning(), options_.pass_class == wire::LIVE_SCORING, row_count_);
   for (size_t index = 0; index < hop.partitions.size(); ++index) {
     Call& call = calls_.emplace_back();
-    if (hop.is_backward) {
+    if (hop.is_backward && !options_.is_retained) {
       SendRequest(index, stage_servers_[hop.stage_index][index]);
     } else {
       const PartitionId partition = hop.partitions[index];
-      call.forward.emplace(
+      call.hedged.emplace(
           options_.pass_class == wire::BULK_SCORING ? router_.bulk_selector_ : router_.selector_,
           router_.hedge_budget_, router_.routes_[partition.value()], hedge_delay,
-          AssignReplica(router_.detector_.topology().ListGroupMembers(partition),
-                        options_.server_weights, options_.position));
+          hop.is_backward ? stage_servers_[hop.stage_index][index]
+                          : AssignReplica(router_.detector_.topology().ListGroupMembers(partition),
+                                          options_.server_weights, options_.position));
     }
   }
 }
@@ -74,8 +82,27 @@ void RoutedPass::SendRequest(size_t call_index, NodeId server) {
   request.set_timeout_ms(std::max<Duration>(options_.deadline - now, 0ms) / 1ms + 1);
   if (request.has_attempt()) request.set_version_age_ms((now - options_.last_commit_time) / 1ms);
   pass_.EncodeRequest(pass_.hop().partitions[call_index], *request.mutable_payload());
+  if (request.is_backward()) AddBackwardFields(call_index, server);
+  calls_[call_index].is_sent = true;
   environment.Send(server, request_);
   environment.FlushMessages();  // It travels while the next request is encoded.
+  if (options_.is_retained && !request.is_backward()) {
+    forward_hops_.back()[call_index].set_payload(request.payload());
+  }
+}
+
+void RoutedPass::AddBackwardFields(size_t call_index, NodeId server) {
+  wire::StageRequest& request = *request_.mutable_stage_request();
+  size_t earlier_call_count = 0;
+  for (const auto& servers : std::span(stage_servers_).first(request.stage_index())) {
+    earlier_call_count += servers.size();
+  }
+  request.set_call_index(earlier_call_count + call_index);
+  if (calls_[call_index].is_sent || server != stage_servers_[request.stage_index()][call_index]) {
+    *request.mutable_forward_hop() = forward_hops_.at(request.stage_index())[call_index];
+  } else {
+    request.clear_forward_hop();
+  }
 }
 
 void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
@@ -93,13 +120,17 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
   delays_.AddReply(router_.detector_.GetTime() - hop_start_time_, reply.residence_us() * 1us,
                    reply.queue_us() * 1us);
   if (options_.waits != nullptr) RecordReply(call, server);
-  if (call.forward) {
-    const std::vector<HedgedCall::Request>& requests = call.forward->pending_requests();
+  if (call.hedged) {
+    const std::vector<HedgedCall::Request>& requests = call.hedged->pending_requests();
     AddHopDuration(/*is_hedge_reply=*/!requests.empty() && requests.front().node != server);
-    stage_servers_.back()[*index] = server;
+    stage_servers_[hop.stage_index][*index] = server;
     GetHedgePolicy().ObserveLatency(router_.detector_.GetTime() - hop_start_time_, row_count_);
-    call.forward->HandleReply(server);
-    call.forward.reset();
+    call.hedged->HandleReply(server);
+    call.hedged.reset();
+  }
+  if (options_.is_retained && !hop.is_backward) {
+    forward_hops_.back()[*index].set_range_count(reply.range_count());
+    forward_hops_.back()[*index].set_reply_hash(HashBytes(reply.payload()));
   }
   --unanswered_count_;
   ScheduleHedges();
@@ -125,17 +156,17 @@ void RoutedPass::ScheduleHedges() {
   const std::optional<Duration> delay =
       GetHedgePolicy().GetDelayAfterMedian(router_.detector_.tuning(), row_count_);
   for (Call& call : calls_) {
-    if (delay && call.forward) call.forward->ScheduleHedge(now + *delay);
+    if (delay && call.hedged) call.hedged->ScheduleHedge(now + *delay);
   }
 }
 
 void RoutedPass::RecordReply(const Call& call, NodeId server) const {
   const TimePoint now = router_.detector_.GetTime();
   const wire::Wait::Kind kind =
-      call.forward ? wire::Wait::FORWARD_REPLY : wire::Wait::BACKWARD_REPLY;
+      pass_.hop().is_backward ? wire::Wait::BACKWARD_REPLY : wire::Wait::FORWARD_REPLY;
   // The reply to a hedge is late because of the replica that was asked first.
-  if (call.forward && !call.forward->pending_requests().empty()) {
-    server = call.forward->pending_requests().front().node;
+  if (call.hedged && !call.hedged->pending_requests().empty()) {
+    server = call.hedged->pending_requests().front().node;
   }
   options_.waits->ObserveMessage(kind, server, now);
   if (unanswered_count_ == 1) options_.waits->FinishWait(kind, now);
@@ -171,7 +202,7 @@ void RoutedPass::CancelTraces() {
 void RoutedPass::HandleRefusal(NodeId server, std::string_view error) {
   const std::optional<size_t> index = FindCall(server);
   if (!index) return;
-  if (std::optional<HedgedCall>& call = calls_[*index].forward) {
+  if (std::optional<HedgedCall>& call = calls_[*index].hedged) {
     if (!call->HandleRefusal(server)) return;
     next_check_time_ = kDistantPast;
     if (!call->IsExhausted()) return;
@@ -188,7 +219,7 @@ void RoutedPass::HandleRefusal(NodeId server, std::string_view error) {
 
 void RoutedPass::VisitAwaitedServers(absl::FunctionRef<void(NodeId, TimePoint)> visit) const {
   for (size_t index = 0; index < calls_.size(); ++index) {
-    if (const std::optional<HedgedCall>& call = calls_[index].forward) {
+    if (const std::optional<HedgedCall>& call = calls_[index].hedged) {
       for (const HedgedCall::Request& request : call->pending_requests()) {
         visit(request.node, kDistantFuture);
       }
@@ -207,10 +238,10 @@ TimePoint RoutedPass::Advance() {
   // If most replies are late, the cause is more likely this node than any of the servers.
   const bool may_hedge = unanswered_count_ <= std::max<size_t>(1, calls_.size() / 2);
   for (size_t index = 0; index < calls_.size(); ++index) {
-    if (!calls_[index].forward) continue;
+    if (!calls_[index].hedged) continue;
     const auto send_request = [this, index](NodeId server) { SendRequest(index, server); };
     next_check_time_ =
-        std::min(next_check_time_, calls_[index].forward->Advance(may_hedge, send_request));
+        std::min(next_check_time_, calls_[index].hedged->Advance(may_hedge, send_request));
   }
   return next_check_time_;
 }

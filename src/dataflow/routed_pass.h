@@ -26,6 +26,7 @@ struct PassOptions {
   std::string server_weights;
   float position = 0;
   bool is_replay = false;
+  bool is_retained = false;
   WaitRecorder* waits = nullptr;  // If set, it gets a wait for each hop, and must outlive the pass.
 };
 
@@ -36,7 +37,8 @@ struct PassFailure {
 };
 
 // One pass on its way through the stages. A forward request may go to any replica, and is hedged. A
-// backward request goes once to the server whose forward reply was used, since it adds gradients.
+// backward request goes to the server whose forward reply was used, which has the trace. With
+// is_retained it is hedged too, and then carries the forward request.
 //
 // The pass keeps trying until it has finished or failed. Destroying it cancels it.
 class RoutedPass {
@@ -53,11 +55,11 @@ class RoutedPass {
   TimePoint start_time() const { return start_time_; }
   const runtime::HopDurations& hop_durations() const { return hop_durations_; }
   PassDelays GetDelays() const { return delays_.GetSums(); }
-  // For each stage so far, the server of each of its partitions.
+  // For each stage so far and each of its partitions, the server whose last reply was used.
   const std::vector<std::vector<NodeId>>& stage_servers() const { return stage_servers_; }
 
-  // Calls visit(server, due_time) for each unanswered request. A backward one is due after as much
-  // time as the pass had taken before it. A forward one has no due time, because it is hedged.
+  // Calls visit(server, due_time) for each unanswered request. One that is not hedged is due after
+  // as much time as the pass had taken before it. The others have no due time.
   void VisitAwaitedServers(absl::FunctionRef<void(NodeId, TimePoint)> visit) const;
 
  private:
@@ -66,7 +68,8 @@ class RoutedPass {
   // The present hop's request for one partition.
   struct Call {
     bool is_answered = false;
-    std::optional<HedgedCall> forward;  // Until it is answered.
+    bool is_sent = false;
+    std::optional<HedgedCall> hedged;  // Until it is answered.
   };
 
   // The position of the unanswered call that `server` could answer.
@@ -75,6 +78,7 @@ class RoutedPass {
   void StartHop();
   void SendRequest(size_t call_index, NodeId server);
   void HandleReply(NodeId server, const wire::StageReply& reply);
+  void AddBackwardFields(size_t call_index, NodeId server);
   void RecordReply(const Call& call, NodeId server) const;
   // Call it after each reply.
   void ScheduleHedges();
@@ -91,6 +95,8 @@ class RoutedPass {
   Pass pass_;
   std::optional<PassFailure> failure_;
   std::vector<std::vector<NodeId>> stage_servers_;
+  // With is_retained, indexed like stage_servers_, until the stage's backward hop is complete.
+  std::vector<std::vector<wire::StageRequest::ForwardHop>> forward_hops_;
 
   std::deque<Call> calls_;  // One for each partition of the hop. Empty until it has started.
   size_t unanswered_count_ = 0;

@@ -20,6 +20,7 @@ Router::Router(FailureDetector& detector, const plan::StageGraph& graph,
       hedge_budget_(detector.tuning().passes.max_hedge_share,
                     kHedgeCreditPerPartition * detector.topology().partition_count),
       hedge_policies_(graph.stage_count()),
+      backward_hedge_policies_(graph.stage_count()),
       next_pass_id_(detector.DrawRandomBits() >> 1) {
   for (uint32_t partition = 0; partition < detector.topology().partition_count; ++partition) {
     default_routes_.push_back(roles.GetRoute(detector.self(), PartitionId(partition)));
@@ -34,6 +35,11 @@ void Router::SetServerWeights(std::string_view weights) {
   for (size_t partition = 0; partition < routes_.size(); ++partition) {
     routes_[partition] = PreferWeightedNodes(default_routes_[partition], weights);
   }
+}
+
+void Router::SetLateServers(runtime::ServerSet servers) {
+  selector_.set_late_servers(std::move(servers));
+  for (const auto& [id, pass] : passes_) pass->next_check_time_ = kDistantPast;
 }
 
 void Router::HandleReply(NodeId server, const wire::StageReply& reply) {

@@ -29,6 +29,8 @@ class Router {
   }
   // For training passes; see PreferWeightedNodes. Running passes use the new routes too.
   void SetServerWeights(std::string_view weights);
+  // See ReplicaSelector. The running passes hedge their requests to `servers` at once.
+  void SetLateServers(runtime::ServerSet servers);
   HedgeBudget& hedge_budget() { return hedge_budget_; }
 
   void HandleReply(NodeId server, const wire::StageReply& reply);
@@ -46,6 +48,7 @@ class Router {
   ReplicaSelector bulk_selector_;  // Bulk requests wait for others, and delay those little.
   HedgeBudget hedge_budget_;
   std::vector<std::array<HedgePolicy, wire::PassClass_ARRAYSIZE>> hedge_policies_;  // By stage.
+  std::vector<HedgePolicy> backward_hedge_policies_;                                // By stage.
   uint64_t next_pass_id_;
   std::map<uint64_t, RoutedPass*> passes_;  // Each registers itself for its lifetime.
 };

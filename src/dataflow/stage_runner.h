@@ -39,12 +39,16 @@ class StageRunner {
   void DiscardAll();
 
  private:
+  StageTask MakeTask(const StageTask::Key& key, const wire::StageRequest& request,
+                     StageContext context) const;
+  void HandleBackwardRequest(const StageTask::Key& key, wire::StageRequest& request,
+                             StageContext context);
   void Enqueue(wire::PassClass pass_class, StageTask task);
   void FinishTask(StageTask task);
   void SendReply(const StageTask::Key& key, bool is_backward, StatusOr<std::string> payload,
-                 wire::StageReply delays = {});
-  // Returns a reply with only the delays of a scoring `task`.
-  wire::StageReply MeasureDelays(const StageTask& task);
+                 wire::StageReply fields = {});
+  // Returns a reply with only the delays of a scoring `task`, or the range count of a training one.
+  wire::StageReply MakeReplyFields(const StageTask& task);
 
   runtime::Environment& environment_;
   const plan::StageGraph& graph_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,6 +10,7 @@
 #include "dataflow/stage_evaluator.h"
 #include "engine/gradient_accumulator.h"
 #include "engine/workspace.h"
+#include "wire/passes.pb.h"
 
 namespace neurocut::dataflow {
 
@@ -19,8 +21,14 @@ struct AttemptGradients {
 
   // Backward requests share it, because a worker's slice can outlast an abandoned attempt.
   std::shared_ptr<engine::GradientAccumulator> sums;
-  uint32_t backward_count = 0;  // Of the requests that have been answered.
+  uint32_t backward_count = 0;  // Of the answered requests that are in `sums`.
   Duration busy_duration{};     // For which some request was queued or being computed.
+
+  // The answered requests with is_retained, by MakeTaskId.
+  std::map<uint64_t, std::shared_ptr<const engine::GradientAccumulator>> retained_sums;
+  uint64_t retained_bytes = 0;
+  uint64_t retained_table_size_sum = 0;
+  size_t last_table_size = 0;  // Of a retained request.
 };
 
 // What a request is computed on.
@@ -39,7 +47,7 @@ struct StageTask {
   bool IsExpired(TimePoint now) const {
     return (is_training && context.gradients.expired()) || now > deadline;
   }
-  // Returns true once the hop is complete, or has failed with `status`.
+  // Returns true once the request is complete, or has failed with `status`.
   bool ComputeSlice(const plan::StageGraph& graph, engine::Workspace& workspace);
 
   Key key;
@@ -53,9 +61,13 @@ struct StageTask {
   // The request's until the evaluator has taken it. In a trace, the reply's.
   std::string payload;
   std::shared_ptr<engine::GradientAccumulator> gradient_sums;  // Of a backward request.
+  std::optional<uint64_t> retained_task_id;  // If set, `gradient_sums` has only this request.
+  // Of a backward request without a trace, until the forward hop has been repeated.
+  std::optional<wire::StageRequest::ForwardHop> forward_hop;
   std::optional<StageEvaluator> evaluator;
   size_t range_count = 1;  // See StageEvaluator::SplitRows.
   bool is_hop_started = false;
+  bool is_hop_complete = false;
   Status status;
 };
 

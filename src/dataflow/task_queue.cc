@@ -16,7 +16,7 @@ constexpr size_t kSlicesPerTurn = 16;
 // gets a core sooner when a message arrives.
 constexpr size_t kMinDelegatingThreadCount = 4;
 
-// A backward request frees its trace, and no other server could take it over.
+// A backward request frees its trace, and is costly for another server to take over.
 auto GetOrder(const StageTask& task) { return std::pair(!task.is_backward, task.rank); }
 
 }  // namespace
@@ -40,11 +40,14 @@ bool TaskQueue::IsEmpty() const {
   return std::ranges::all_of(entries_, std::ranges::empty);
 }
 
-bool TaskQueue::Contains(wire::PassClass pass_class, const StageTask::Key& key) const {
+bool TaskQueue::Contains(wire::PassClass pass_class, const StageTask::Key& key,
+                         bool is_backward) const {
+  const auto matches = [&](const StageTask& task) {
+    return task.key == key && task.is_backward == is_backward;
+  };
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(entries_[pass_class],
-                             [&](const Entry& entry) { return entry.task.key == key; }) ||
-         std::ranges::count(finished_tasks_, key, &StageTask::key) != 0;
+  return std::ranges::any_of(entries_[pass_class], matches, &Entry::task) ||
+         std::ranges::any_of(finished_tasks_, matches);
 }
 
 std::optional<TimePoint> TaskQueue::GetArrivalTime(wire::PassClass pass_class) const {
@@ -60,7 +63,8 @@ void TaskQueue::Insert(wire::PassClass pass_class, StageTask task) {
   // latency, and the others only for the idle threads.
   const size_t other_count = pass_class == wire::LIVE_SCORING ? 0 : entries.size();
   const size_t thread_count = threads_.thread_count() - (is_delegating_ ? 1 : 0);
-  task.range_count = std::max<size_t>(1, thread_count / (other_count + 1));
+  task.range_count = std::max<size_t>(
+      1, task.forward_hop ? task.forward_hop->range_count() : thread_count / (other_count + 1));
   auto position = entries.end();
   while (position != entries.begin() && GetOrder(std::prev(position)->task) > GetOrder(task)) {
     --position;

@@ -28,7 +28,7 @@ class TaskQueue {
 
   bool IsEmpty() const;
   // Also looks among the finished tasks.
-  bool Contains(wire::PassClass pass_class, const StageTask::Key& key) const;
+  bool Contains(wire::PassClass pass_class, const StageTask::Key& key, bool is_backward) const;
   // Of the first task of the class.
   std::optional<TimePoint> GetArrivalTime(wire::PassClass pass_class) const;
   // On all threads, since construction.

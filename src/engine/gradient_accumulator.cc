@@ -11,6 +11,7 @@ namespace neurocut::engine {
 
 GradientTable& GradientAccumulator::AcquireTable(size_t thread_index) {
   const std::lock_guard lock(*table_mutex_);
+  NEUROCUT_CHECK(!is_sealed_);
   return tables_.try_emplace(thread_index, bins_, expected_table_size_).first->second;
 }
 
@@ -21,11 +22,20 @@ size_t GradientAccumulator::GetTableSize() const {
   return size;
 }
 
+uint64_t GradientAccumulator::GetSealedBytes() const {
+  NEUROCUT_CHECK(is_sealed_);
+  uint64_t byte_count = 0;
+  for (const GradientTable& table : std::views::values(tables_)) {
+    byte_count += table.EstimatePeakBytes();
+  }
+  return byte_count;
+}
+
 bool GradientAccumulator::EncodeShards(std::vector<std::string>& shards, ThreadPool& threads) {
   NEUROCUT_CHECK(!shards.empty());
-  if (tables_.empty()) return true;
+  if (tables_.empty() && included_sums_.empty()) return true;
   if (ranges_.empty()) {
-    if (!FlushTables(threads)) return false;
+    if (!SealTables(threads)) return false;
     CreateRanges(shards.size(), threads);
   }
   if (!ComputeRangeSlices(ranges_, threads).value()) return false;
@@ -36,7 +46,7 @@ bool GradientAccumulator::EncodeShards(std::vector<std::string>& shards, ThreadP
   return true;
 }
 
-bool GradientAccumulator::FlushTables(ThreadPool& threads) {
+bool GradientAccumulator::SealTables(ThreadPool& threads) {
   constexpr int kFlushSliceCount = 4;
   std::vector<GradientTable*> tables;
   for (GradientTable& table : std::views::values(tables_)) tables.push_back(&table);
@@ -47,15 +57,24 @@ bool GradientAccumulator::FlushTables(ThreadPool& threads) {
     }
     is_complete = false;
   });
-  return is_complete;
+  if (!is_complete) return false;
+  for (GradientTable* table : tables) table->FreeBuckets();
+  is_sealed_ = true;
+  return true;
+}
+
+void GradientAccumulator::AppendRuns(std::vector<const GradientRun*>& runs) const {
+  for (const GradientTable& table : std::views::values(tables_)) {
+    for (const GradientRun& run : table.runs()) runs.push_back(&run);
+  }
+  for (const auto& sums : included_sums_) sums->AppendRuns(runs);
 }
 
 void GradientAccumulator::CreateRanges(size_t shard_count, const ThreadPool& threads) {
   bin_offsets_.resize(IndexBins::kCount + 1);
-  for (const GradientTable& table : std::views::values(tables_)) {
-    for (const GradientRun& run : table.runs()) {
-      std::ranges::transform(bin_offsets_, run.bin_offsets, bin_offsets_.begin(), std::plus());
-    }
+  AppendRuns(runs_);
+  for (const GradientRun* run : runs_) {
+    std::ranges::transform(bin_offsets_, run->bin_offsets, bin_offsets_.begin(), std::plus());
   }
   const size_t range_count = ChooseRangeCount(bin_offsets_.back(), threads);
   for (size_t range = 1, begin = 0; range <= range_count; ++range) {
@@ -118,9 +137,8 @@ void GradientAccumulator::Range::SortNextBins() {
   }
   if (offsets[next_bin_] == offsets[begin]) return;
   std::vector<std::span<const Gradient>> inputs;
-  for (const GradientTable& table : std::views::values(sums_->tables_)) {
-    for (const GradientRun& run : table.runs()) inputs.push_back(run.GetBins(begin, next_bin_));
-  }
+  inputs.reserve(sums_->runs_.size());
+  for (const GradientRun* run : sums_->runs_) inputs.push_back(run->GetBins(begin, next_bin_));
   sorter_.Start(std::move(inputs), sums_->bins_.GetFirstIndex(begin),
                 sums_->bins_.GetFirstIndex(next_bin_));
   split_count_ = 0;

@@ -14,8 +14,8 @@
 
 namespace neurocut::engine {
 
-// Sums the gradients of the training passes that one server runs in one attempt. Only AcquireTable
-// and peak_bytes are thread-safe.
+// Sums the gradients of one or more backward requests on one server. Only AcquireTable and
+// peak_bytes are thread-safe.
 class GradientAccumulator {
  public:
   // `partition` must outlive it. `expected_table_size` is GetTableSize() of a similar attempt.
@@ -23,12 +23,23 @@ class GradientAccumulator {
       : store_(&partition.store()), expected_table_size_(expected_table_size) {}
 
   // The table to which the thread `thread_index` adds gradients. Must not be called after
-  // EncodeShards.
+  // SealTables or EncodeShards.
   GradientTable& AcquireTable(size_t thread_index);
   // The number of partial sums in the largest table.
   size_t GetTableSize() const;
   // The sum of GradientTable::EstimatePeakBytes, which the users of the tables keep current.
   std::atomic<uint64_t>& peak_bytes() { return *peak_bytes_; }
+
+  // Flushes the tables and frees their buckets. Does one slice of the work, and returns true once
+  // that is complete.
+  bool SealTables(ThreadPool& threads);
+  // The memory of the sums of sealed tables, and of their encoding.
+  uint64_t GetSealedBytes() const;
+  // EncodeShards then adds `sums`, whose tables must be sealed. Call it before EncodeShards.
+  void IncludeSums(std::shared_ptr<const GradientAccumulator> sums) {
+    NEUROCUT_CHECK(ranges_.empty() && sums->store_ == store_ && sums->is_sealed_);
+    included_sums_.push_back(std::move(sums));
+  }
 
   // Splits the sums by the shard of the neuron that each parameter belongs to (for a connection,
   // its target), and encodes each shard as a sorted list of Gradient. Does one slice of the work,
@@ -62,7 +73,7 @@ class GradientAccumulator {
     bool is_complete_ = false;
   };
 
-  bool FlushTables(ThreadPool& threads);
+  void AppendRuns(std::vector<const GradientRun*>& runs) const;
   void CreateRanges(size_t shard_count, const ThreadPool& threads);
 
   const CellStore* store_;
@@ -71,8 +82,11 @@ class GradientAccumulator {
   std::unique_ptr<std::mutex> table_mutex_ = std::make_unique<std::mutex>();
   std::unique_ptr<std::atomic<uint64_t>> peak_bytes_ = std::make_unique<std::atomic<uint64_t>>();
   std::map<size_t, GradientTable> tables_;  // By thread index.
-  // Both are empty until the tables are flushed. This object must not be moved afterwards.
-  std::vector<size_t> bin_offsets_;  // Summed over all runs.
+  bool is_sealed_ = false;
+  std::vector<std::shared_ptr<const GradientAccumulator>> included_sums_;
+  // These are empty until the encoding starts. This object must not be moved afterwards.
+  std::vector<const GradientRun*> runs_;  // With those of included_sums_.
+  std::vector<size_t> bin_offsets_;       // Summed over all runs.
   std::vector<Range> ranges_;
 };
 

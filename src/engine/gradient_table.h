@@ -89,6 +89,11 @@ class alignas(kCacheLineBytes) GradientTable {
   [[nodiscard]] bool TryAddGradients(std::span<const Gradient> gradients);
   // Moves sums to runs() for about kGrowthSliceTime, and returns true once all are there.
   bool ComputeFlushSlice();
+  // Requires that all sums are in runs().
+  void FreeBuckets() {
+    NEUROCUT_CHECK(used_slot_count_ == 0 && !is_growing());
+    buckets_ = {};
+  }
 
   // The number of partial sums.
   size_t size() const { return flushed_count_ + used_slot_count_; }

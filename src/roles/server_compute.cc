@@ -100,7 +100,7 @@ void ServerCompute::HandlePrepare(const wire::Envelope& message) {
   storage_.ObserveCommittedVersion(Version(prepare.base().version()));
   slice_scheduler_.ObserveCommit(environment_.GetTime() - prepare.version_age_ms() * 1ms);
   stalls_.ObserveAttempt(prepare.attempt(), NodeId(prepare.coordinator()), prepare.timeout_scale());
-  router_.ObserveAttempt(prepare.attempt());
+  router_.ObserveAttempt(prepare.first_attempt());
   attempts_.HandlePrepare(message);
 }
 

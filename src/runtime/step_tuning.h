@@ -16,7 +16,10 @@ struct StepTuning {
   uint32_t min_replica_count_for_scorers = 5;
   uint32_t max_router_count = 256;
   uint32_t max_passes_per_router = 4;  // In flight.
-  uint32_t max_owner_count = 10;       // In one group, whose owners all exchange gradients.
+  // Servers keep the gradients of each pass apart, which takes more memory, in a step of up to this
+  // many passes of the maximum size for each trainer.
+  uint32_t max_retained_passes_per_trainer = 4;
+  uint32_t max_owner_count = 10;  // In one group, whose owners all exchange gradients.
   // Of a step without stalls; see StepSizer.
   Duration target_step_duration = 400ms;
   // An attempt fails if no server computes any of it for this long.

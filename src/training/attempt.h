@@ -15,6 +15,8 @@ namespace neurocut::training {
 
 struct AttemptPlan {
   wire::AttemptId id;
+  // The attempt that planned the passes. Each later cut of their executions has a new `id`.
+  wire::AttemptId first_id;
   wire::Record base;
   std::span<LoggedBatch> batches;      // They must outlive the attempt, which sets their results.
   runtime::ServerSet view;             // It covers every partition.
@@ -22,6 +24,8 @@ struct AttemptPlan {
   runtime::ServerSet scorers;          // The servers that the gateways prefer.
   // Whether every participant must prepare the result, instead of a quorum of each group.
   bool awaits_every_replica = true;
+  // Whether the servers keep the gradients of each execution apart, so that passes can be repeated.
+  bool retains_executions = false;
   std::vector<NodeId> routers;           // At least one, and all in `view`.
   std::vector<double> router_positions;  // See dataflow::RoleAssignment::GetPosition.
   std::string server_weights;            // See dataflow/replica_weights.h.

@@ -20,7 +20,7 @@ constexpr Duration kAcknowledgementTimeout = 10ms;
 
 AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::AttemptId& id) {
   if (id > newest_id_) {
-    Abandon();
+    DiscardAttempt();
     newest_id_ = id;
     exceeded_memory_budget_.reset();
     lacks_memory_ = false;
@@ -30,15 +30,24 @@ AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::Attemp
 }
 
 uint64_t AttemptParticipant::GetGradientCount() const {
-  if (!attempt_ || !attempt_->gradients) return past_gradient_count_;
+  return past_gradient_count_ + retained_.GetGradientCount() + GetMergedGradientCount();
+}
+
+uint64_t AttemptParticipant::GetMergedGradientCount() const {
+  if (!attempt_ || !attempt_->gradients) return 0;
   // Backward requests may be adding tables and sums on the workers.
   const ThreadPool::BackgroundPause pause(threads_);
-  return past_gradient_count_ + attempt_->gradients->sums->GetTableSize();
+  return attempt_->gradients->sums->GetTableSize();
+}
+
+void AttemptParticipant::DiscardAttempt() {
+  past_gradient_count_ += GetMergedGradientCount();
+  attempt_.reset();
 }
 
 void AttemptParticipant::Abandon() {
-  past_gradient_count_ = GetGradientCount();
-  attempt_.reset();
+  DiscardAttempt();
+  retained_.Discard();
 }
 
 bool AttemptParticipant::AcquireBase(const wire::StateId& base) {
@@ -87,7 +96,14 @@ void AttemptParticipant::RecordMessage(wire::Wait::Kind kind, NodeId sender) {
 
 std::shared_ptr<dataflow::AttemptGradients> AttemptParticipant::JoinAttempt(
     const wire::StageRequest& request) {
+  retained_.ObservePasses(request.attempt());
   Attempt* attempt = EnterAttempt(request.attempt());
+  // It may be for a later cut than that of the present attempt.
+  if (request.is_retained()) {
+    auto gradients = retained_.AcquireGradients(request.attempt(), request.state());
+    if (gradients && attempt != nullptr) attempt->memory_budget = GetMemoryBudget();
+    return gradients;
+  }
   if (attempt == nullptr || attempt->phase != Phase::kRunningPasses) return nullptr;
   attempt->is_replay = request.is_replay();
   if (!AcquireBase(request.state())) return nullptr;
@@ -104,8 +120,9 @@ bool AttemptParticipant::DropAttemptOverBudget(uint64_t history_bytes) {
   // Later the history may include this attempt's own step.
   if (!attempt_ || attempt_->phase > Phase::kUpdatingShard) return false;
   if (attempt_->delta_peak_bytes == 0) attempt_->history_bytes = history_bytes;
-  const uint64_t peak_bytes = attempt_->gradients ? attempt_->gradients->sums->peak_bytes().load()
-                                                  : attempt_->delta_peak_bytes;
+  const uint64_t peak_bytes = retained_.GetByteCount() +
+                              (attempt_->gradients ? attempt_->gradients->sums->peak_bytes().load()
+                                                   : attempt_->delta_peak_bytes);
   if (peak_bytes + attempt_->history_bytes <= attempt_->memory_budget) return false;
   lacks_memory_ = peak_bytes <= attempt_->memory_budget;
   if (!lacks_memory_) exceeded_memory_budget_ = attempt_->memory_budget;
@@ -148,9 +165,11 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
   std::vector<NodeId> members(prepare.members().begin(), prepare.members().end());
   if (!IsMember(members) || prepare.owner_count() == 0 ||
       std::cmp_greater(prepare.owner_count(), prepare.backward_counts_size()) ||
-      prepare.backward_counts_size() > prepare.members_size()) {
+      prepare.backward_counts_size() > prepare.members_size() ||
+      prepare.retained_tasks_size() != prepare.backward_counts_size()) {
     return;
   }
+  retained_.ObservePasses(prepare.first_attempt());
   Attempt* attempt = EnterAttempt(prepare.attempt());
   if (attempt == nullptr || attempt->phase != Phase::kRunningPasses) return;
   const auto position = std::ranges::find(members, environment_.self()) - members.begin();
@@ -167,16 +186,27 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
   }
   // A leader without passes may not have finished the base.
   replica_.CommitThrough(state::CommittedStateId(prepare.base()));
-  // The count exposes a server that restarted after it had answered a backward request.
-  if (!AcquireBase(prepare.base()) ||
-      attempt->gradients->backward_count != prepare.backward_counts(position)) {
+  if (!AcquireBase(prepare.base()) || !CollectGradients(static_cast<int>(position)))
     return Decline();
-  }
-  if (const uint32_t pass_count = attempt->gradients->backward_count; pass_count != 0) {
-    attempt->pass_duration = attempt->gradients->busy_duration / pass_count;
-  }
   attempt->outgoing_gradients.resize(prepare.owner_count());
   EnterPhase(Phase::kSendingGradients);
+}
+
+bool AttemptParticipant::CollectGradients(int position) {
+  const wire::Prepare& prepare = attempt_->prepare;
+  dataflow::AttemptGradients& gradients = *attempt_->gradients;
+  const auto& ids = prepare.retained_tasks(position).ids();
+  const std::span<const uint64_t> task_ids(ids.data(), ids.size());
+  // Both expose a server that restarted after it had answered a backward request.
+  if (gradients.backward_count + task_ids.size() != prepare.backward_counts(position) ||
+      !retained_.IncludeTasks(prepare.first_attempt(), prepare.base(), task_ids, *gradients.sums)) {
+    return false;
+  }
+  if (!task_ids.empty()) attempt_->memory_budget = GetMemoryBudget();
+  attempt_->pass_duration = gradients.backward_count != 0
+                                ? gradients.busy_duration / gradients.backward_count
+                                : retained_.GetMeanPassDuration();
+  return true;
 }
 
 void AttemptParticipant::AdoptRollback() {
@@ -196,7 +226,7 @@ void AttemptParticipant::AdoptHeldResult() {
   const state::StateHandle result = replica_.FindCommitted(prepare.result());
   attempt_->base = replica_.FindCommitted(prepare.base());
   if (!result || !attempt_->base) return Decline();
-  past_gradient_count_ = GetGradientCount();
+  past_gradient_count_ += GetMergedGradientCount();
   attempt_->gradients.reset();
   attempt_->digest_change = result->digest - attempt_->base->digest;
   EnterPhase(Phase::kPreparingDeltas);
@@ -302,6 +332,7 @@ void AttemptParticipant::AbandonIfObsolete() {
 }
 
 bool AttemptParticipant::ComputeSlice() {
+  retained_.DiscardIfSuperseded();
   AbandonIfObsolete();
   if (!attempt_) return false;
   if (attempt_->base && attempt_->phase > Phase::kPreparingDeltas && HasPromotedResult()) {

@@ -12,6 +12,7 @@
 #include "engine/shard_updater.h"
 #include "runtime/server_set.h"
 #include "state/replica.h"
+#include "training/retained_gradients.h"
 #include "training/stall_reporter.h"
 
 namespace neurocut::training {
@@ -39,7 +40,8 @@ class AttemptParticipant {
   bool OwesReport(const wire::AttemptId& attempt) const;
   // Whether this server has dropped `attempt` for its memory. The coordinator then ends it.
   bool IsOverMemoryBudget(const wire::AttemptId& attempt) const {
-    return attempt == newest_id_ && (exceeded_memory_budget_ || lacks_memory_);
+    return (attempt == newest_id_ || attempt == retained_.attempt()) &&
+           (exceeded_memory_budget_ || lacks_memory_);
   }
   // `pass_slice_count` is that of the stage requests.
   wire::AttemptProgress MakeProgressReport(uint64_t pass_slice_count) const;
@@ -61,6 +63,7 @@ class AttemptParticipant {
   bool ComputeSlice();
   // Watches the members whose messages are missing. Returns when to call it again.
   TimePoint AwaitMembers();
+  // Also discards the retained gradients.
   void Abandon();
 
  private:
@@ -116,6 +119,10 @@ class AttemptParticipant {
 
   // Returns nullptr for an attempt that is obsolete or was abandoned.
   Attempt* EnterAttempt(const wire::AttemptId& id);
+  void DiscardAttempt();
+  // Returns false if this server lacks gradients of the cut.
+  bool CollectGradients(int position);
+  uint64_t GetMergedGradientCount() const;
   uint64_t GetMemoryBudget() const;
   bool DropAttemptOverBudget(uint64_t history_bytes);
   bool AcquireBase(const wire::StateId& base);
@@ -153,6 +160,7 @@ class AttemptParticipant {
   bool lacks_memory_ = false;  // The same for wire::AttemptProgress.lacks_memory.
   // If set, the history is full until it has shrunk to this size.
   std::optional<uint64_t> max_history_bytes_;
+  RetainedGradients retained_{replica_};
   std::optional<Attempt> attempt_;  // Belongs to newest_id_.
 };
 

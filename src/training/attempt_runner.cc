@@ -32,7 +32,7 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
   NEUROCUT_CHECK(!attempt_ && !parts_.committer.is_committing());
   NEUROCUT_CHECK(plan.base.state() == parts_.replicas.state());
   parts_.replicas.AdmitServers();
-  plan.id = parts_.committer.AllocateAttemptId();
+  plan.id = plan.first_id = parts_.committer.AllocateAttemptId();
   plan.view = parts_.replicas.view();
   plan.scorers = ListScorers(parts_.environment.topology(), parts_.roles);
   // A large batch needs the memory of every replica, and takes too long to catch up with.
@@ -47,6 +47,13 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
     if (!is_large_batch) candidates.Erase(server);
   }
   const runtime::ServerSet trainers = trainer_selector_.SelectTrainers(candidates);
+  const runtime::StepTuning& tuning = parts_.environment.tuning().steps;
+  plan.retains_executions =
+      !std::exchange(merges_next_gradients_, false) && !plan.awaits_every_replica &&
+      plan.view.ListServers().size() > parts_.environment.topology().partition_count &&
+      SumSizes(plan.batches) <= trainers.ListServers().size() *
+                                    tuning.max_retained_passes_per_trainer *
+                                    tuning.max_training_pass_size;
   plan.server_weights = weights_.EncodeWeights(trainers);
   plan.timeout_scale = timeout_scale_;
   plan.last_commit_time = parts_.committer.last_commit_time();
@@ -61,11 +68,13 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
   for (const NodeId router : plan.routers) {
     plan.router_positions.push_back(parts_.roles.GetPosition(router));
   }
-  attempt_.emplace(parts_.environment, parts_.settings, std::move(plan), delays_);
+  attempt_.emplace(parts_.environment, parts_.settings, std::move(plan), delays_, late_servers_);
   parts_.failure_classifier.ObserveAttemptStart(parts_.replicas.view());
 }
 
 void AttemptRunner::StartPreparing(const wire::StateId* replayed_state) {
+  NEUROCUT_CHECK(!parts_.committer.is_committing());
+  if (attempt().has_cut()) attempt_->RenewId(parts_.committer.AllocateAttemptId());
   wire::StateId next_state;
   next_state.set_version(parts_.committer.head().version() + 1);
   *next_state.mutable_attempt() = attempt().plan().id;
@@ -123,7 +132,7 @@ void AttemptRunner::ObservePreparedStep() {
   std::map<NodeId, Duration> durations = attempt().preparation().CollectPassDurations();
   weights_.ObserveStep(durations);
   for (auto& [server, duration] : durations) {
-    duration *= attempt().passes().backward_counts()[server.value()];
+    duration *= attempt().cut().backward_counts[server.value()];
   }
   trainer_selector_.ObserveStep(durations);
   failed_attempt_count_ = 0;

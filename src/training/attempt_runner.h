@@ -32,7 +32,8 @@ class AttemptRunner {
       : parts_(parts),
         weights_(parts.environment.topology()),
         delays_(parts.environment.topology().node_count()),
-        trainer_selector_(parts.environment, parts.roles, delays_) {}
+        trainer_selector_(parts.environment, parts.roles, delays_),
+        late_servers_(parts.environment, delays_) {}
 
   bool has_attempt() const { return attempt_.has_value(); }
   // Requires has_attempt().
@@ -47,6 +48,7 @@ class AttemptRunner {
   // of `plan`. No attempt or commit may be in progress.
   void StartAttempt(AttemptPlan plan);
   // The result is `replayed_state` if there is one, and otherwise the state of the next version.
+  // Each call after the first starts a new attempt with another cut of the same passes.
   void StartPreparing(const wire::StateId* replayed_state = nullptr);
   void DiscardAttempt() { attempt_.reset(); }
 
@@ -55,6 +57,7 @@ class AttemptRunner {
   void HandleProgress(NodeId server, const wire::AttemptProgress& progress);
   void HandleProbeReply(NodeId server, const wire::ProcessProbeReply& reply) {
     trainer_selector_.HandleProbeReply(server, reply);
+    late_servers_.HandleProbeReply(server, reply);
   }
   void ObserveCommitEnd();
   // Requires has_attempt(). Afterwards, the attempt has only servers of the next view or has
@@ -67,6 +70,8 @@ class AttemptRunner {
   void ObservePreparedStep();
   void ObserveReplayedStep() { failed_attempt_count_ = 0; }
   void ResetTimeouts();
+  // The next attempt retains no executions, and so needs less memory.
+  void MergeNextGradients() { merges_next_gradients_ = true; }
 
   void CheckInvariants() const;
 
@@ -75,9 +80,11 @@ class AttemptRunner {
   dataflow::ReplicaWeights weights_;
   StepDelays delays_;
   TrainerSelector trainer_selector_;
+  LateServerDetector late_servers_;
   std::optional<AttemptDriver> attempt_;  // Its base is the state of the view.
   std::set<NodeId> full_history_servers_;
   std::map<NodeId, TimePoint> broken_link_times_;  // See AttemptPlan.
+  bool merges_next_gradients_ = false;
   uint32_t timeout_scale_ = 1;
   uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
   uint64_t handled_view_change_count_ = 0;

@@ -12,6 +12,9 @@ TimePoint AttemptSupervisor::Advance() {
   const TimePoint now = parts_.environment.GetTime();
   const Duration progress_timeout = parts_.environment.tuning().steps.progress_timeout *
                                     (is_replay ? attempts.timeout_scale() : 1);
+  // Smaller steps would repeat its finished passes.
+  const bool is_finishing =
+      attempt.has_cut() && now - attempt.progress_time() < parts_.environment.tuning().link_timeout;
   if (attempt.phase() == Phase::kFailed) {
     HandleFailedAttempt(attempt.failure());
   } else if (!parts_.replicas.is_every_partition_covered()) {
@@ -20,7 +23,8 @@ TimePoint AttemptSupervisor::Advance() {
     return kDistantFuture;
   } else if (now - attempt.progress_time() >= progress_timeout) {
     HandleFailedAttempt({.reason = "no pass or group completed within the timeout"});
-  } else if (!is_replay && !attempt.plan().batches.empty() && !parts_.step.IsLarge() &&
+  } else if (!is_replay && !is_finishing && !attempt.plan().batches.empty() &&
+             !parts_.step.IsLarge() &&
              now - attempt.start_time() >=
                  attempts.timeout_scale() * parts_.sizer.GetAttemptTimeout()) {
     SplitStep("is too slow");
@@ -36,9 +40,11 @@ void AttemptSupervisor::HandleFailedAttempt(AttemptFailure failure) {
   OpenStep& step = parts_.step;
   // A replayed step has been computed before, so its batches are not at fault.
   const bool has_new_batches = !parts_.attempts.attempt().plan().is_replay && !step.empty();
+  const bool retains_executions = parts_.attempts.attempt().plan().retains_executions;
   parts_.attempts.DiscardAttempt();
   if (failure.cause == AttemptFailure::Cause::kOverMemoryBudget) {
-    return HandleOverMemoryBudget(failure);
+    return retains_executions ? parts_.attempts.MergeNextGradients()
+                              : HandleOverMemoryBudget(failure);
   }
   if (failure.cause == AttemptFailure::Cause::kFullHistory) {
     environment.Log(runtime::Severity::kInfo, "delaying a step: " + failure.reason);

@@ -82,7 +82,12 @@ void AttemptTracer::ObservePass(NodeId router, TimePoint dispatch_time,
       {router, environment_.GetTime() - dispatch_time, RemoveInvalidWaits(trace)});
 }
 
-void AttemptTracer::ObservePrepareStart() { prepare_start_time_ = environment_.GetTime(); }
+void AttemptTracer::ObservePrepareStart() {
+  prepare_start_time_ = environment_.GetTime();
+  // The preparation of an earlier cut counts as part of the passes.
+  group_reports_.clear();
+  member_traces_.clear();
+}
 
 void AttemptTracer::ObservePrepared(NodeId leader, const wire::Prepared& report) {
   ObserveTime();

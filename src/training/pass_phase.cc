@@ -1,11 +1,18 @@
 #include "training/pass_phase.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "dataflow/work_limit.h"
 #include "runtime/record_parameters.h"
 
 namespace neurocut::training {
+namespace {
+
+// The mean over the passes. It bounds the servers' memory, and the work that slow servers cause.
+constexpr size_t kMaxExecutionsPerPass = 4;
+
+}  // namespace
 
 PassPhase::PassPhase(runtime::Environment& environment, const model::ModelSettings& settings,
                      const AttemptPlan& plan)
@@ -13,10 +20,9 @@ PassPhase::PassPhase(runtime::Environment& environment, const model::ModelSettin
       settings_(settings),
       plan_(plan),
       running_counts_(plan.routers.size()),
-      batch_progress_(plan.batches.size()),
-      backward_counts_(environment.topology().server_count()) {
+      may_repeat_(plan.retains_executions),
+      batch_progress_(plan.batches.size()) {
   NEUROCUT_CHECK(!plan.routers.empty());
-  summary_.totals.active_counts.resize(settings.layers.size());
   std::vector<BatchSlice> slices;
   for (size_t index = 0; index < plan.batches.size(); ++index) {
     const LoggedBatch& batch = plan.batches[index];
@@ -29,28 +35,111 @@ PassPhase::PassPhase(runtime::Environment& environment, const model::ModelSettin
   const size_t pass_count =
       ChoosePassCount(environment.tuning(), SumSizes(plan.batches), plan.routers.size(),
                       environment.topology().partition_count, plan.has_backlog);
-  std::ranges::move(PlanPasses(slices, pass_count), std::back_inserter(waiting_));
-  positions_ = AssignPositions(plan.router_positions, waiting_.size());
+  std::vector<PassPlan> plans = PlanPasses(slices, pass_count);
+  positions_ = AssignPositions(plan.router_positions, plans.size());
+  AddPasses(std::move(plans));
+}
+
+void PassPhase::AddPasses(std::vector<PassPlan> plans) {
+  for (auto position = waiting_.begin(); PassPlan & slices : plans) {
+    position = std::next(waiting_.insert(position, passes_.size()));
+    passes_.push_back({.slices = std::move(slices),
+                       .position = positions_[passes_.size() % positions_.size()],
+                       .is_retained = may_repeat_,
+                       .is_waiting = true});
+    ++unfinished_count_;
+  }
+}
+
+const PassPhase::Execution* PassPhase::FindUsableExecution(const Pass& pass) const {
+  const auto is_avoided = [this](uint32_t server) {
+    return avoided_servers_.Contains(NodeId(server));
+  };
+  for (const uint32_t number : pass.execution_numbers) {
+    const Execution& execution = executions_[number];
+    if (execution.report &&
+        std::ranges::none_of(execution.report->gradient_servers(), is_avoided)) {
+      return &execution;
+    }
+  }
+  return nullptr;
+}
+
+bool PassPhase::IsAwaited(const Execution& execution) const {
+  return execution.is_running && !passes_[execution.pass_index].is_finished &&
+         !avoided_servers_.Contains(plan_.routers[execution.router_index]);
+}
+
+void PassPhase::UpdatePass(size_t pass_index) {
+  Pass& pass = passes_[pass_index];
+  const bool is_finished = pass.slices.empty() || FindUsableExecution(pass) != nullptr;
+  if (std::exchange(pass.is_finished, is_finished) != is_finished) {
+    unfinished_count_ = is_finished ? unfinished_count_ - 1 : unfinished_count_ + 1;
+  }
+  const bool is_waiting =
+      !is_finished && std::ranges::none_of(pass.execution_numbers, [this](uint32_t number) {
+        return IsAwaited(executions_[number]);
+      });
+  if (std::exchange(pass.is_waiting, is_waiting) == is_waiting) return;
+  if (is_waiting) {
+    NEUROCUT_CHECK(pass.is_retained);
+    waiting_.push_back(pass_index);
+  } else {
+    std::erase(waiting_, pass_index);
+  }
+}
+
+void PassPhase::AvoidServers(const runtime::ServerSet& servers) {
+  const std::vector<NodeId> list = servers.ListServers();
+  if (!may_repeat_ || list == avoided_servers_.ListServers()) return;
+  const bool has_new_server = !std::ranges::all_of(
+      list, [this](NodeId server) { return avoided_servers_.Contains(server); });
+  avoided_servers_ = servers;
+  for (size_t index = 0; index < passes_.size(); ++index) UpdatePass(index);
+  if (executions_.size() + waiting_.size() > kMaxExecutionsPerPass * passes_.size()) {
+    return StopRepeating();
+  }
+  if (const std::vector<NodeId> routers = ListBusyRouters(); has_new_server && !routers.empty()) {
+    environment_.Multicast(routers, MakeRequest());
+  }
+}
+
+void PassPhase::StopRepeating() {
+  if (!std::exchange(may_repeat_, false)) return;
+  avoided_servers_ = {};
+  for (size_t index = 0; index < passes_.size(); ++index) UpdatePass(index);
 }
 
 std::vector<NodeId> PassPhase::ListBusyRouters() const {
-  std::vector<NodeId> routers;
-  for (size_t index = 0; index < running_counts_.size(); ++index) {
-    if (running_counts_[index] != 0) routers.push_back(plan_.routers[index]);
+  runtime::ServerSet routers;
+  for (const Execution& execution : executions_) {
+    if (IsAwaited(execution)) routers.Insert(plan_.routers[execution.router_index]);
   }
-  return routers;
+  return routers.ListServers();
 }
 
-std::optional<TimePoint> PassPhase::FindDispatchTime(uint32_t pass_number) const {
-  const auto entry = running_.find(pass_number);
-  if (entry == running_.end()) return std::nullopt;
-  return entry->second.dispatch_time;
+std::optional<TimePoint> PassPhase::FindDispatchTime(uint32_t execution_number) const {
+  if (execution_number >= executions_.size()) return std::nullopt;
+  const Execution& execution = executions_[execution_number];
+  if (!execution.is_running || passes_[execution.pass_index].is_finished) return std::nullopt;
+  return execution.dispatch_time;
+}
+
+Cut PassPhase::MakeCut() const {
+  NEUROCUT_CHECK(is_complete());
+  Cut cut(environment_.topology().server_count(), settings_.layers.size());
+  for (const Pass& pass : passes_) {
+    if (pass.slices.empty()) continue;
+    cut.AddExecution(pass.slices, *FindUsableExecution(pass)->report, pass.is_retained,
+                     plan_.batches);
+  }
+  return cut;
 }
 
 wire::Envelope PassPhase::MakeRequest() const {
   wire::Envelope message;
   wire::TrainingRequest& request = *message.mutable_training_request();
-  *request.mutable_attempt() = plan_.id;
+  *request.mutable_attempt() = plan_.first_id;
   *request.mutable_base()->mutable_state() = plan_.base.state();
   runtime::SetGlobalParameters(*request.mutable_base(), runtime::GetGlobalParameters(plan_.base));
   request.mutable_base()->set_view(plan_.view.bytes());
@@ -65,30 +154,52 @@ wire::Envelope PassPhase::MakeRequest() const {
   request.set_timeout_scale(plan_.timeout_scale);
   request.set_server_weights(plan_.server_weights);
   request.set_is_replay(plan_.is_replay);
+  for (const NodeId server : avoided_servers_.ListServers()) {
+    request.add_late_servers(server.value());
+  }
   return message;
+}
+
+std::optional<size_t> PassPhase::ChooseRouter() const {
+  const auto get_cost = [this](size_t index) {
+    return std::pair(avoided_servers_.Contains(plan_.routers[index]), running_counts_[index]);
+  };
+  const size_t index =
+      std::ranges::min(std::views::iota(size_t{0}, plan_.routers.size()), {}, get_cost);
+  NEUROCUT_CHECK(!avoided_servers_.Contains(plan_.routers[index]));
+  if (running_counts_[index] >= environment_.tuning().steps.max_passes_per_router) {
+    return std::nullopt;
+  }
+  return index;
 }
 
 void PassPhase::DispatchPasses() {
   std::map<size_t, wire::Envelope> requests;  // By router index.
   for (; !waiting_.empty(); waiting_.pop_front()) {
-    const auto running_count = std::ranges::min_element(running_counts_);
-    if (*running_count >= environment_.tuning().steps.max_passes_per_router) break;
-    ++*running_count;
-    const size_t router_index = running_count - running_counts_.begin();
-    if (!requests.contains(router_index)) requests[router_index] = MakeRequest();
-    wire::TrainingRequest::Pass& pass =
-        *requests[router_index].mutable_training_request()->add_passes();
-    pass.set_number(next_pass_number_++);
-    pass.set_position(positions_[pass.number() % positions_.size()]);
-    for (const BatchSlice& slice : waiting_.front()) {
+    const std::optional<size_t> router_index = ChooseRouter();
+    if (!router_index) break;
+    ++running_counts_[*router_index];
+    Pass& pass = passes_[waiting_.front()];
+    if (!requests.contains(*router_index)) requests[*router_index] = MakeRequest();
+    wire::TrainingRequest::Pass& request =
+        *requests[*router_index].mutable_training_request()->add_passes();
+    request.set_number(executions_.size());
+    // The router has links to the servers at its own position.
+    request.set_position(pass.execution_numbers.empty()
+                             ? pass.position
+                             : static_cast<float>(plan_.router_positions[*router_index]));
+    request.set_is_retained(pass.is_retained);
+    for (const BatchSlice& slice : pass.slices) {
       const LoggedBatch& batch = plan_.batches[slice.batch_index];
-      wire::BatchSlice& entry = *pass.add_slices();
+      wire::BatchSlice& entry = *request.add_slices();
       runtime::SetSegmentKey(*entry.mutable_segment(), batch.segment);
       entry.set_position(batch.position);
       entry.set_row_begin(slice.row_begin);
       entry.set_row_count(slice.row_count);
     }
-    running_[pass.number()] = {router_index, std::move(waiting_.front()), environment_.GetTime()};
+    pass.is_waiting = false;
+    pass.execution_numbers.push_back(request.number());
+    executions_.push_back({waiting_.front(), *router_index, environment_.GetTime()});
   }
   for (const auto& [router_index, request] : requests) {
     environment_.Send(plan_.routers[router_index], request);
@@ -97,24 +208,68 @@ void PassPhase::DispatchPasses() {
 
 std::optional<AttemptFailure> PassPhase::HandleReport(NodeId router,
                                                       const wire::PassReport& report) {
+  if (report.pass_number() >= executions_.size()) return std::nullopt;
+  Execution& execution = executions_[report.pass_number()];
+  if (!std::exchange(execution.is_running, false)) return std::nullopt;
+  NEUROCUT_CHECK(running_counts_[execution.router_index]-- != 0);
+  const Pass& reported_pass = passes_[execution.pass_index];
+  if (reported_pass.slices.empty() ||
+      (reported_pass.is_finished && report.outcome() != wire::PassReport::COMPLETED)) {
+    return std::nullopt;
+  }
+  if (std::optional<AttemptFailure> failure = HandleOutcome(router, report)) return failure;
+  UpdatePass(execution.pass_index);
+  const auto is_rejected = [this](const BatchSlice& slice) {
+    return !plan_.batches[slice.batch_index].rejection.empty();
+  };
+  for (const size_t index : std::deque(waiting_)) {
+    Pass& pass = passes_[index];
+    if (pass.execution_numbers.empty() && std::erase_if(pass.slices, is_rejected) != 0) {
+      UpdatePass(index);
+    }
+  }
+  // Until then, other passes may show further batches to reject.
+  const bool has_all_results = std::ranges::all_of(
+      passes_ | std::views::reverse,
+      [](const Pass& pass) { return pass.slices.empty() || pass.has_counted_work; });
+  for (size_t index = 0; has_all_results && index < plan_.batches.size(); ++index) {
+    if (batch_progress_[index].has_gradients && !plan_.batches[index].rejection.empty()) {
+      return AttemptFailure{AttemptFailure::Cause::kRejectedBatch,
+                            {},
+                            "a batch was rejected after some of its passes"};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<AttemptFailure> PassPhase::HandleOutcome(NodeId router,
+                                                       const wire::PassReport& report) {
   using enum AttemptFailure::Cause;
-  const auto entry = running_.extract(report.pass_number());
-  if (entry.empty()) return std::nullopt;
-  const auto& [router_index, slices, dispatch_time] = entry.mapped();
-  NEUROCUT_CHECK(running_counts_[router_index]-- != 0);
+  Execution& execution = executions_[report.pass_number()];
+  Pass& pass = passes_[execution.pass_index];
   switch (report.outcome()) {
     case wire::PassReport::COMPLETED:
-      if (!IsWellFormed(slices, report)) {
+      if (!IsWellFormed(pass.slices, report)) {
         return AttemptFailure{kComputation, {router}, "a pass report does not match its pass"};
       }
-      AddResults(slices, report);
-      break;
-    case wire::PassReport::OVER_BUDGET:
+      execution.report = report;
+      for (const uint32_t server : report.gradient_servers()) {
+        gradient_holders_.Insert(NodeId(server));
+      }
+      RejectCostlyBatches(pass, report);
+      return std::nullopt;
+    case wire::PassReport::OVER_BUDGET: {
+      if (pass.has_counted_work) {
+        return AttemptFailure{kStall, {}, "two executions of a pass differ in their work"};
+      }
       has_exceeded_budget_ = true;
+      const PassPlan slices = std::exchange(pass.slices, {});
+      // The size of the step no longer bounds the memory of separate sums.
+      StopRepeating();
       // They run first, so that a batch over its own budget is rejected before more work is lost.
-      std::ranges::move(PlanPasses(slices, environment_.tuning().passes.pass_budget_factor),
-                        std::front_inserter(waiting_));
-      break;
+      AddPasses(PlanPasses(slices, environment_.tuning().passes.pass_budget_factor));
+      return std::nullopt;
+    }
     case wire::PassReport::ROWS_MISSING:
       return AttemptFailure{kMissingRows, {}, "no controller has the rows of a batch"};
     default:
@@ -123,17 +278,6 @@ std::optional<AttemptFailure> PassPhase::HandleReport(NodeId router,
       if (!report.error().empty()) return AttemptFailure{kComputation, {server}, report.error()};
       return AttemptFailure{kStall, {server}, "it declined a training request, or its link closed"};
   }
-  const auto is_rejected = [this](const BatchSlice& slice) {
-    return !plan_.batches[slice.batch_index].rejection.empty();
-  };
-  for (PassPlan& pass : waiting_) std::erase_if(pass, is_rejected);
-  std::erase_if(waiting_, std::ranges::empty);
-  for (size_t index = 0; is_complete() && index < plan_.batches.size(); ++index) {
-    if (batch_progress_[index].has_gradients && !plan_.batches[index].rejection.empty()) {
-      return AttemptFailure{kRejectedBatch, {}, "a batch was rejected after some of its passes"};
-    }
-  }
-  return std::nullopt;
 }
 
 bool PassPhase::IsWellFormed(const PassPlan& slices, const wire::PassReport& report) const {
@@ -141,35 +285,27 @@ bool PassPhase::IsWellFormed(const PassPlan& slices, const wire::PassReport& rep
   for (const BatchSlice& slice : slices) row_count += slice.row_count;
   return report.slices_size() == std::ssize(slices) && report.logits_size() == row_count &&
          report.totals().active_counts_size() == std::ssize(settings_.layers) &&
-         std::ranges::all_of(report.gradient_servers(),
-                             [this](uint32_t server) { return server < backward_counts_.size(); });
+         std::ranges::all_of(report.gradient_servers(), [this](uint32_t server) {
+           return server < environment_.topology().server_count();
+         });
 }
 
-void PassPhase::AddResults(const PassPlan& slices, const wire::PassReport& report) {
+void PassPhase::RejectCostlyBatches(Pass& pass, const wire::PassReport& report) {
   const runtime::Tuning& tuning = environment_.tuning();
-  auto logit = report.logits().begin();
-  for (int index = 0; const BatchSlice& slice : slices) {
+  const bool is_repetition = std::exchange(pass.has_counted_work, true);
+  for (int index = 0; const BatchSlice& slice : pass.slices) {
     const wire::PassReport::Slice& result = report.slices(index++);
     LoggedBatch& batch = plan_.batches[slice.batch_index];
-    batch.logits.resize(batch.header.row_count());
-    std::copy_n(logit, slice.row_count, batch.logits.begin() + slice.row_begin);
-    logit += slice.row_count;
     if (result.has_rejected_row()) {
       batch.rejection = GetMessage(
           dataflow::MakeWorkLimitError(settings_, slice.row_begin + result.rejected_row()));
       continue;
     }
     BatchProgress& progress = batch_progress_[slice.batch_index];
-    progress = {progress.visit_count + result.visit_count(),
-                progress.work + report.work() / report.logits_size() * slice.row_count,
-                /*has_gradients=*/true};
-    summary_.visit_count += result.visit_count();
-    summary_.log_loss_sum += result.log_loss_sum();
-    wire::LabelCounts& labels = summary_.producers[batch.header.producer_id()];
-    labels.set_row_count(labels.row_count() + slice.row_count);
-    labels.set_positive_count(labels.positive_count() + result.positive_count());
-    labels.set_log_loss_sum(labels.log_loss_sum() + result.log_loss_sum());
-    if (plan_.is_replay || !batch.rejection.empty()) continue;
+    progress.has_gradients = true;
+    if (is_repetition || plan_.is_replay || !batch.rejection.empty()) continue;
+    progress.visit_count += result.visit_count();
+    progress.work += report.work() / report.logits_size() * slice.row_count;
     if (progress.visit_count > tuning.steps.max_batch_visit_count) {
       batch.rejection = fmt::format(
           "the batch is over the work budget: its rows together visit more than {} connections; "
@@ -182,14 +318,6 @@ void PassPhase::AddResults(const PassPlan& slices, const wire::PassReport& repor
           tuning.steps.max_batch_work);
     }
   }
-  model::StepTotals& totals = summary_.totals;
-  totals.row_count += report.totals().row_count();
-  totals.output_bias_gradient += report.totals().output_bias_gradient();
-  totals.row_weights += {report.totals().lower_row_weight(), report.totals().upper_row_weight()};
-  std::ranges::transform(totals.active_counts, report.totals().active_counts(),
-                         totals.active_counts.begin(), std::plus());
-  work_ += report.work();
-  for (const uint32_t server : report.gradient_servers()) ++backward_counts_[server];
 }
 
 }  // namespace neurocut::training

@@ -9,14 +9,16 @@ namespace neurocut::training {
 
 PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan& plan,
                            const wire::StateId& result, const runtime::ServerSet& next_view,
-                           std::span<const uint32_t> backward_counts)
+                           const Cut& cut)
     : topology_(environment.topology()),
       plan_(plan),
       awaited_servers_(next_view),
       incomplete_group_count_(topology_.partition_count) {
+  const std::vector<uint32_t>& backward_counts = cut.backward_counts;
   wire::Envelope message;
   wire::Prepare& prepare = *message.mutable_prepare();
   *prepare.mutable_attempt() = plan.id;
+  *prepare.mutable_first_attempt() = plan.first_id;
   prepare.set_coordinator(environment.self().value());
   *prepare.mutable_base() = plan.base.state();
   *prepare.mutable_result() = result;
@@ -35,10 +37,13 @@ PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan&
     NEUROCUT_CHECK(!members.empty() && !is_joiner(members.front()));
     prepare.clear_members();
     prepare.clear_backward_counts();
+    prepare.clear_retained_tasks();
     for (const NodeId server : members) {
       prepare.add_members(server.value());
       if (backward_counts[server.value()] == 0 && server != members.front()) continue;
       prepare.add_backward_counts(backward_counts[server.value()]);
+      const std::vector<uint64_t>& task_ids = cut.retained_task_ids[server.value()];
+      prepare.add_retained_tasks()->mutable_ids()->Assign(task_ids.begin(), task_ids.end());
       contributors_.Insert(server);
     }
     prepare.set_owner_count(std::min<uint32_t>(prepare.backward_counts_size(),

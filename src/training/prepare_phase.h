@@ -6,6 +6,7 @@
 
 #include "runtime/environment.h"
 #include "training/attempt.h"
+#include "training/cut.h"
 
 namespace neurocut::training {
 
@@ -20,8 +21,7 @@ class PreparePhase {
   // Sends Prepare. `next_view` is plan.view and the joiners. `environment` and `plan` must outlive
   // this object.
   PreparePhase(runtime::Environment& environment, const AttemptPlan& plan,
-               const wire::StateId& result, const runtime::ServerSet& next_view,
-               std::span<const uint32_t> backward_counts);
+               const wire::StateId& result, const runtime::ServerSet& next_view, const Cut& cut);
 
   bool is_complete() const { return incomplete_group_count_ == 0; }
   // Whether the phase would be complete without the members that are not in `view`.

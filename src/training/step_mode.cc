@@ -151,7 +151,7 @@ void StepMode::CommitStep() {
     byte_count += batch.header.row_byte_count();
     if (batch.max_step_rows != 0) limited_size += batch.size;
   }
-  parts_.estimator.ObserveWork(byte_count, attempt.passes().work());
+  parts_.estimator.ObserveWork(byte_count, attempt.cut().work);
   parts_.sizer.ObserveAttempt(SumSizes(batches), attempt.duration(), limited_size);
   parts_.failure_classifier.ObservePreparedStep();
   parts_.attempts.ObservePreparedStep();

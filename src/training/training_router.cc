@@ -65,7 +65,7 @@ TrainingRouter::TrainingRouter(dataflow::FailureDetector& environment,
       next_request_id_(environment.DrawRandomBits() >> 1) {}
 
 bool TrainingRouter::HasPasses(const wire::AttemptId& attempt) const {
-  return attempt == attempt_ && !jobs_.empty();
+  return attempt >= attempt_ && !jobs_.empty();
 }
 
 void TrainingRouter::ObserveAttempt(const wire::AttemptId& attempt) {
@@ -84,6 +84,11 @@ void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& re
   is_replay_ = request.is_replay();
   server_weights_ = request.server_weights();
   router_.SetServerWeights(server_weights_);
+  runtime::ServerSet late_servers;
+  for (const uint32_t server : request.late_servers()) {
+    if (server < environment_.topology().server_count()) late_servers.Insert(NodeId(server));
+  }
+  router_.SetLateServers(std::move(late_servers));
   last_commit_time_ = now - request.version_age_ms() * 1ms;
   log_route_ = roles_.GetLogRoute(environment_.self(), coordinator);
   router_.selector().set_view(runtime::ServerSet(base_.view()));
@@ -152,11 +157,12 @@ Status TrainingRouter::StartPass(Job& job) {
   if (job.slices.empty() || input.parameters.thresholds.size() != settings.layers.size()) {
     return absl::DataLossError("a training request does not fit the model");
   }
-  job.pass.emplace(router_,
-                   dataflow::PassOptions{wire::TRAINING, base_.state(), job.deadline, attempt_,
-                                         job.plan.number(), last_commit_time_, server_weights_,
-                                         job.plan.position(), is_replay_, &*job.waits},
-                   std::move(input));
+  job.pass.emplace(
+      router_,
+      dataflow::PassOptions{wire::TRAINING, base_.state(), job.deadline, attempt_,
+                            job.plan.number(), last_commit_time_, server_weights_,
+                            job.plan.position(), is_replay_, job.plan.is_retained(), &*job.waits},
+      std::move(input));
   return OkStatus();
 }
 

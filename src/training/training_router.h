@@ -17,6 +17,7 @@ class TrainingRouter {
   TrainingRouter(dataflow::FailureDetector& environment, const plan::StageGraph& graph,
                  const dataflow::RoleAssignment& roles, StallReporter& stalls);
 
+  // Whether it has passes that `attempt` may need: a later attempt can reuse an earlier one's.
   bool HasPasses(const wire::AttemptId& attempt) const;
 
   void HandleRequest(NodeId coordinator, wire::TrainingRequest& request);

@@ -5,7 +5,9 @@
 #include <map>
 #include <thread>
 
+#include "base/bytes.h"
 #include "dataflow/pass.h"
+#include "dataflow/task_id.h"
 #include "tests/simulation/fake_environment.h"
 #include "tests/simulation/models.h"
 
@@ -152,6 +154,29 @@ TEST_F(StageRunnerTest, BackwardRequestConsumesItsTrace) {
   EXPECT_EQ(version_handle_.use_count(), 1);
 }
 
+TEST_F(StageRunnerTest, RepeatedBackwardRequestNeedsNoTraceButTheSameForwardReply) {
+  auto [forward, backward] = RunForwardHop();
+  SubmitRequest(forward);
+  const uint64_t reply_hash = HashBytes(ComputeReplies().at(0).payload());
+  backward.set_is_retained(true);
+  backward.set_rank(3);
+  backward.set_call_index(2);
+  SubmitRequest(backward);
+  const std::string expected_payload = ComputeReplies().at(0).payload();
+  backward.mutable_forward_hop()->set_payload(forward.payload());
+  for (const uint64_t hash : {reply_hash, reply_hash + 1}) {
+    backward.mutable_forward_hop()->set_reply_hash(hash);
+    SubmitRequest(backward);
+    const wire::StageReply reply = ComputeReplies().at(0);
+    EXPECT_EQ(reply.is_declined(), hash != reply_hash);
+    EXPECT_EQ(reply.payload(), hash == reply_hash ? expected_payload : "");
+    EXPECT_EQ(reply.error(), "");
+  }
+  EXPECT_EQ(gradients_->backward_count, 0);
+  EXPECT_EQ(gradients_->retained_sums.size(), 1);
+  EXPECT_TRUE(gradients_->retained_sums.contains(MakeTaskId(3, 2)));
+}
+
 TEST_F(StageRunnerTest, RunsBackwardRequestsFirstAndOthersByRank) {
   auto [forward, backward] = RunForwardHop();
   for (const uint32_t rank : {3, 1, 2}) {
@@ -194,7 +219,9 @@ TEST_F(StageRunnerTest, AnyOrderOfRequestsCountsEachBackwardReplyAndEndsWithTheA
 // Runs a seeded sequence of passes, in groups that are queued at the same time.
 class PassSequence : RunnerFixture {
  public:
-  explicit PassSequence(size_t thread_count) : RunnerFixture(thread_count) {
+  // With `repeats_forward_hops`, each backward request is retained, and finds no trace.
+  explicit PassSequence(size_t thread_count, bool repeats_forward_hops = false)
+      : RunnerFixture(thread_count), repeats_forward_hops_(repeats_forward_hops) {
     Random random(1);
     for (int group = 0; group < 30; ++group) {
       for (uint64_t count = 1 + random.DrawBelow(6); count > 0; --count) StartPass(random);
@@ -211,6 +238,8 @@ class PassSequence : RunnerFixture {
   }
 
   std::map<engine::ParameterIndex, model::Fixed> ListGradientSums() {
+    for (const auto& [task_id, sums] : gradients_->retained_sums)
+      gradients_->sums->IncludeSums(sums);
     std::vector<std::string> shards(1);
     while (!gradients_->sums->EncodeShards(shards, threads_)) {
     }
@@ -236,6 +265,7 @@ class PassSequence : RunnerFixture {
   struct Entry {
     wire::PassClass pass_class;
     Pass pass;
+    wire::StageRequest::ForwardHop forward_hop;
   };
 
   void StartPass(Random& random) {
@@ -256,9 +286,18 @@ class PassSequence : RunnerFixture {
   }
 
   void SubmitHop(uint64_t pass_id) {
-    const Entry& entry = passes_.at(pass_id);
+    Entry& entry = passes_.at(pass_id);
     wire::StageRequest request = MakeRequest(entry.pass, entry.pass_class);
     request.set_pass_id(pass_id);
+    if (!request.is_backward()) entry.forward_hop.set_payload(request.payload());
+    if (request.is_backward() && repeats_forward_hops_) {
+      wire::StageRequest cancellation = request;
+      cancellation.set_is_cancellation(true);
+      SubmitRequest(cancellation);
+      request.set_is_retained(true);
+      request.set_rank(pass_id);
+      *request.mutable_forward_hop() = entry.forward_hop;
+    }
     SubmitRequest(std::move(request));
     ++unanswered_count_;
   }
@@ -267,7 +306,9 @@ class PassSequence : RunnerFixture {
     while (unanswered_count_ != 0) {
       for (const wire::StageReply& reply : ComputeReplies()) {
         --unanswered_count_;
-        Pass& pass = passes_.at(reply.pass_id()).pass;
+        auto& [pass_class, pass, forward_hop] = passes_.at(reply.pass_id());
+        forward_hop.set_range_count(reply.range_count());
+        forward_hop.set_reply_hash(HashBytes(reply.payload()));
         NEUROCUT_CHECK(pass.AddReply(PartitionId(0), reply.payload()).ok());
         pass.FinishHop();
         if (!pass.is_finished()) SubmitHop(reply.pass_id());
@@ -276,6 +317,7 @@ class PassSequence : RunnerFixture {
     }
   }
 
+  const bool repeats_forward_hops_;
   std::map<uint64_t, Entry> passes_;
   size_t unanswered_count_ = 0;
 };
@@ -289,6 +331,14 @@ TEST(StageRunnerThreadsTest, WorkersGiveTheResultsOfOneThreadAndKeepNothingAfter
     EXPECT_EQ(actual.ListLogits(), expected.ListLogits());
     EXPECT_EQ(actual.ListGradientSums(), expected_sums);
     EXPECT_EQ(actual.DiscardRunningPasses(), 0);
+  }
+}
+
+TEST(StageRunnerThreadsTest, RepeatedForwardHopsAndRetainedSumsGiveTheSameGradients) {
+  const auto expected_sums = PassSequence(1).ListGradientSums();
+  for (const size_t thread_count : {1, 2, 5}) {
+    EXPECT_EQ(PassSequence(thread_count, /*repeats_forward_hops=*/true).ListGradientSums(),
+              expected_sums);
   }
 }
 

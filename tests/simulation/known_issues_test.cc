@@ -104,7 +104,8 @@ TEST(KnownIssueTest, ViewOfOneIsolatedServerCompletesNoCheckpoint) {
 constexpr uint64_t kMaxRefusedScoreCount = 20;
 
 // journal/bug-half-power-loss-refuses-scores.md
-uint64_t CountRefusalsAfterHalfPowerLoss(uint64_t seed) {
+// The servers that are the last of their group become `slowdown_factor` times slower.
+uint64_t CountRefusalsAfterHalfPowerLoss(uint64_t seed, int slowdown_factor = 1) {
   uint64_t refused_score_count = 0;
   const auto run_scenario = [&](Simulation& run) {
     AddHeavyTrainingLoad(run);
@@ -119,6 +120,8 @@ uint64_t CountRefusalsAfterHalfPowerLoss(uint64_t seed) {
         std::erase(members, server);
         run.cluster.Kill(server, Crash::kPower, 1min);
       }
+      if (members.size() == 1)
+        run.cluster.GetMachine(members.front()).slice_duration *= slowdown_factor;
     }
     run.scheduler.RunFor(5s);
     refused_score_count = run.clients.counters().refused_score_count;
@@ -133,12 +136,13 @@ TEST(HalfPowerLossTest, RefusesNoBurstOfScores) {
   }
 }
 
-// About one seed in 100 shows it.
+// The gateways send a group's last server more passes than it completes. Without a slowdown, about
+// one seed in 100 shows it.
 TEST(HalfPowerLossTest, KnownIssueLastServersLetScoresTimeOut) {
   const auto has_burst = [](uint64_t seed) {
-    return CountRefusalsAfterHalfPowerLoss(seed) > kMaxRefusedScoreCount;
+    return CountRefusalsAfterHalfPowerLoss(seed, /*slowdown_factor=*/2) > kMaxRefusedScoreCount;
   };
-  ExpectKnownViolation(383, has_burst, /*seed_count=*/600);
+  ExpectKnownViolation(1, has_burst);
 }
 
 }  // namespace

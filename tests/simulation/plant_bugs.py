@@ -62,14 +62,39 @@ MUTATIONS = [
     (
         "keep the gradients of a rejected split batch",
         "training/pass_phase.cc",
-        "/*has_gradients=*/true",
-        "/*has_gradients=*/false",
+        "progress.has_gradients = true;",
+        "",
+    ),
+    (
+        "put every finished execution of a pass into the cut",
+        "training/pass_phase.cc",
+        "    cut.AddExecution(pass.slices, *FindUsableExecution(pass)->report, pass.is_retained,",
+        "for (const uint32_t number : pass.execution_numbers) if (executions_[number].report)\n"
+        "cut.AddExecution(pass.slices, *executions_[number].report, pass.is_retained,",
+    ),
+    (
+        "send the retained gradients of executions outside the cut",
+        "training/retained_gradients.cc",
+        "for (const uint64_t task_id : task_ids) {",
+        "for (const auto& [task_id, unused] : gradients_->retained_sums) {",
+    ),
+    (
+        "prepare a new cut under the old attempt id",
+        "training/attempt_driver.cc",
+        "  plan_.id = id;\n",
+        "",
+    ),
+    (
+        "keep the retained gradients of earlier passes",
+        "training/retained_gradients.cc",
+        "  Discard();\n  attempt_ = attempt;",
+        "attempt_ = attempt;",
     ),
     (
         "prepare without checking the backward request count",
         "training/attempt_participant.cc",
-        "backward_count != prepare.backward_counts(position)",
-        "backward_count > prepare.backward_counts(position)",
+        "task_ids.size() != prepare.backward_counts(position)",
+        "task_ids.size() > prepare.backward_counts(position)",
     ),
     (
         "promote a prepared step by version alone",

@@ -86,6 +86,15 @@ TEST(PlantedBugsTest, LostGradients) {
   });
 }
 
+TEST(PlantedBugsTest, LeaderThatForwardsAnotherCut) {
+  ExpectCaught("has two cuts", [](Simulation& run) {
+    run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
+      if (message.has_prepare()) message.mutable_prepare()->mutable_retained_tasks(0)->clear_ids();
+      return true;
+    });
+  });
+}
+
 TEST(PlantedBugsTest, RefusalOfABatchThatIsApplied) {
   ExpectCaught("refused although it was applied", [](Simulation& run) {
     run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {

@@ -24,6 +24,7 @@ Simulation::Simulation(uint64_t seed, std::unique_ptr<model::Network> network,
       clients(scheduler, cluster, history, model->settings()) {
   cluster.AddObserver(history);
   cluster.AddObserver(ownership);
+  cluster.AddObserver(cuts);
   cluster.AddObserver(durability);
   cluster.AddObserver(coverage);
 }

@@ -5,6 +5,7 @@
 
 #include "tests/simulation/clients.h"
 #include "tests/simulation/coverage.h"
+#include "tests/simulation/cut_checker.h"
 #include "tests/simulation/durability_checker.h"
 #include "tests/simulation/history_checker.h"
 #include "tests/simulation/models.h"
@@ -35,6 +36,7 @@ struct Simulation {
   SimulatedCluster cluster;
   HistoryChecker history;
   OwnershipChecker ownership;
+  CutChecker cuts{scheduler};
   DurabilityChecker durability;
   CoverageObserver coverage;
   Clients clients;

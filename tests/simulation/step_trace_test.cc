@@ -93,7 +93,9 @@ TEST(StepTraceTest, OnlyTheSlowServerIsLateAndOnlyWhileItIsSlow) {
 }
 
 TEST(StepTraceTest, DiscardedAttemptCountsAgainstItsSuspect) {
-  RunScenario(kCluster, [](Simulation& simulation) {
+  ClusterOptions options = kCluster;
+  options.tuning.steps.max_retained_passes_per_trainer = 0;  // Otherwise none is discarded.
+  RunScenario(options, [](Simulation& simulation) {
     struct LeaderPauser final : Observer {
       void OnSend(NodeId /*sender*/, std::span<const NodeId> receivers,
                   const wire::Envelope& message) override {

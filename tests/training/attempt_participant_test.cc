@@ -79,6 +79,7 @@ class SingleServerRun {
     *prepare.mutable_result()->mutable_attempt() = attempt_id_;
     prepare.add_members(environment_.self().value());
     prepare.add_backward_counts(kPassesPerAttempt);
+    prepare.add_retained_tasks();
     prepare.set_owner_count(1);
     attempts_.HandlePrepare(message);
     while (attempts_.IsPreparing()) AdvanceServer();

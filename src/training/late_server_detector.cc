@@ -1,0 +1,88 @@
+#include "training/late_server_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace neurocut::training {
+namespace {
+
+constexpr Duration kMinProbeInterval = 10ms;
+// Keeps the probes of one call at 500 a second.
+constexpr Duration kProbeIntervalPerServer = 2ms;
+// Repeating work takes longer than a shorter stall.
+constexpr Duration kMinLateTimeout = 15ms;
+constexpr int kRoundTripsPerLateTimeout = 3;
+
+}  // namespace
+
+LateServerDetector::LateServerDetector(runtime::Environment& environment, StepDelays& delays)
+    : environment_(environment),
+      delays_(delays),
+      probe_id_(environment.DrawRandomBits()),
+      probe_times_(environment.topology().server_count(), kDistantPast) {}
+
+Duration LateServerDetector::GetProbeInterval(size_t server_count) {
+  return std::max<Duration>(kMinProbeInterval,
+                            kProbeIntervalPerServer * static_cast<int64_t>(server_count));
+}
+
+Duration LateServerDetector::GetSilence(NodeId server) const {
+  const auto found = silence_start_times_.find(server);
+  return found == silence_start_times_.end() ? Duration() : environment_.GetTime() - found->second;
+}
+
+void LateServerDetector::SendProbe(NodeId server) {
+  const TimePoint now = environment_.GetTime();
+  probe_times_[server.value()] = now;
+  wire::Envelope message;
+  wire::Timestamp& timestamp = *message.mutable_process_probe()->mutable_timestamp();
+  timestamp.set_incarnation(probe_id_);
+  timestamp.set_time_ns(Duration(now.time_since_epoch()).count());
+  environment_.Send(server, message);
+}
+
+void LateServerDetector::ProbeServers(std::span<const NodeId> servers, TimePoint start_time) {
+  const TimePoint now = environment_.GetTime();
+  // Probes must not add to an overload of this node or its network.
+  const Duration interval =
+      std::max(GetProbeInterval(servers.size()), 2 * round_trip_.value().value_or(0s));
+  for (const NodeId server : servers) {
+    if (now < std::max(start_time, probe_times_[server.value()]) + interval) continue;
+    if (silence_start_times_.try_emplace(server, now).second) SendProbe(server);
+  }
+}
+
+void LateServerDetector::CheckProbes(const runtime::ServerSet& view) {
+  const TimePoint now = environment_.GetTime();
+  const Duration pause_timeout = environment_.tuning().pause_timeout;
+  const Duration timeout =
+      std::clamp(round_trip_.value().value_or(pause_timeout) * kRoundTripsPerLateTimeout,
+                 std::min(kMinLateTimeout, pause_timeout), pause_timeout);
+  // After a stall of this process, the replies may still be unread.
+  const bool has_stalled = now - std::exchange(check_time_, now) > kCheckInterval + timeout / 2;
+  std::erase_if(silence_start_times_, [&](const auto& entry) {
+    if (view.Contains(entry.first)) return false;
+    late_servers_.Erase(entry.first);
+    return true;
+  });
+  for (const auto& [server, start_time] : silence_start_times_) {
+    if (!has_stalled && now - start_time >= timeout) late_servers_.Insert(server);
+    // A probe or its reply may be lost.
+    if (now >= probe_times_[server.value()] + pause_timeout / 2) SendProbe(server);
+  }
+}
+
+void LateServerDetector::HandleProbeReply(NodeId server, const wire::ProcessProbeReply& reply) {
+  if (reply.timestamp().incarnation() != probe_id_ || silence_start_times_.erase(server) == 0) {
+    return;
+  }
+  const TimePoint now = environment_.GetTime();
+  const Duration round_trip = now - TimePoint(Duration(reply.timestamp().time_ns()));
+  round_trip_.AddSample(round_trip);
+  // No trace shows the wait that a repetition has avoided.
+  if (late_servers_.Contains(server))
+    delays_.AddSample(server, {round_trip, wire::Wait::STALL}, now);
+  late_servers_.Erase(server);
+}
+
+}  // namespace neurocut::training
