@@ -46,6 +46,9 @@ TimePoint RetainedLogRepairer::Advance(bool has_current_head) {
         version->value() < log_.head()->previous_checkpoint().version()) {
       return kDistantFuture;
     }
+    // The head's record may have set the limit.
+    if (log_.applied_batch_table().version().value() < log_.head()->version())
+      return kDistantFuture;
     has_started_ = true;
     if (!HasRetentionLimit()) return kDistantFuture;
     missing_versions_ = {{version->value(), 0}};
