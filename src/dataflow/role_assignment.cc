@@ -65,6 +65,11 @@ bool RoleAssignment::IsTrainer(NodeId server) const {
          topology_.GetReplicaCount(partition);
 }
 
+bool RoleAssignment::IsDedicatedTrainer(NodeId server) const {
+  const PartitionId partition = topology_.GetPartition(server);
+  return IsTrainer(server) && CountTrainers(partition) < topology_.GetReplicaCount(partition);
+}
+
 uint32_t RoleAssignment::GetRouterIndex(NodeId router) const {
   if (topology_.GetRole(router) == runtime::Role::kGateway)
     return topology_.GetGatewayIndex(router);

@@ -27,6 +27,8 @@ class RoleAssignment {
   RoleAssignment(const runtime::Topology& topology, const runtime::Tuning& tuning);
 
   bool IsTrainer(NodeId server) const;
+  // Whether `server` trains, and scores only when its group's scorers fail.
+  bool IsDedicatedTrainer(NodeId server) const;
   // The servers that route training passes. Any prefix is spread evenly over the positions.
   const std::vector<NodeId>& training_routers() const { return training_routers_; }
   // Between 0 and 1. The trainers of a group divide that interval among themselves, and a router's

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sysexits.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
@@ -9,6 +10,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <future>
+#include <tuple>
 
 #include "api/http_server.h"
 #include "base/allocator.h"
@@ -19,6 +21,7 @@
 #include "cluster/credential_files.h"
 #include "cluster/files.h"
 #include "consensus/etcd_consensus.h"
+#include "dataflow/role_assignment.h"
 #include "model/directory/applied_batch_table_file.h"
 #include "model/load_network.h"
 #include "replication/lineage.h"
@@ -157,7 +160,20 @@ Status RunLoop(const NodeContext& context, runtime::Node& node,
   return context.loop.Run(node);
 }
 
+// Steps follow each other without a pause, so trainers fill the run queues of a host that they
+// share. A scorer or gateway then gets about five times a trainer's CPU share, much as live
+// scoring does within one server (journal/score-tail.md). Threads that start later inherit the nice value.
+void LowerTrainerPriority(const NodeContext& context) {
+  constexpr int kNiceIncrement = 7;
+  const dataflow::RoleAssignment roles(context.loop.topology(), context.loop.tuning());
+  if (roles.IsDedicatedTrainer(context.loop.self()) &&
+      std::ranges::count(context.config.nodes, context.node.host, &cluster::NodeConfig::host) > 1) {
+    std::ignore = nice(kNiceIncrement);  // Raising the value needs no privilege.
+  }
+}
+
 Status RunServer(const NodeContext& context) {
+  LowerTrainerPriority(context);
   ASSIGN_OR_RETURN(
       const auto checkpoints,
       transport::OpenPosixDirectory(context.options.data_directory / kCheckpointDirectoryName));
