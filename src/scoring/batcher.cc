@@ -217,8 +217,16 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
                       tuning_.scoring.min_pass_interval, tuning_.pause_timeout);
   }
   // Passes that pile up would only make each other slower.
-  return get_cut_time(std::max(interval, tuning_.scoring.min_pass_interval) *
-                      std::max<int64_t>(1, std::ssize(queue.batches) - kUsualBatchCount));
+  const int64_t excess_count = std::ssize(queue.batches) - kUsualBatchCount;
+  const Duration full_interval =
+      std::max(interval, tuning_.scoring.min_pass_interval) * std::max<int64_t>(1, excess_count);
+  if (excess_count <= 0 || &queue != &live_) return get_cut_time(full_interval);
+  // One late pass may only be waiting for a paused server.
+  const MicroBatch& second_batch = *std::next(queue.batches.begin());
+  const Duration age = queue.cut_time - second_batch.first_ticket().admission_time;
+  if (age <= target) return get_cut_time(full_interval);
+  // A server that is behind catches up only if it gets fewer passes, as after its peers' failure.
+  return queue.cut_time + std::max(full_interval, std::min(age / 4, tuning_.pause_timeout));
 }
 
 void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
