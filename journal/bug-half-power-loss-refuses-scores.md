@@ -15,10 +15,16 @@
   but two with the new rule had 35 and 9 `unavailable` scores. The last loads of those with the old rule had none, and their earlier loads were not recorded.
   With 6,000 instead of 2,400 training rows a second, six runs each had no stale score or timeout; the five that reported a gap had 783 to 1,396 ms before, and 929 to 1,198 ms after.
 - **Attempts.** Equal shares in an overdue step left 2 of 96 seeds, and a minimum of 750 ms left 3. No priority at all left none of 200, but nothing then protects a step that gets no empty step.
-- **Open.** About one seed in 100 still has a burst of timeouts (`KnownIssueLastServersLetScoresTimeOut`). In a traced one no commit gap reached 1 s, and another kept its burst with a threshold of 9 s.
-  In seed 82, a group's last server completes 36 passes a second, because each costs a slice of 22 ms whatever its rows. The gateways send more, of 1 to 3 rows each, and its queue grows to 1.7 s:
-  the interval between passes grows only linearly with the passes in flight.
-  With an interval that doubles instead, a search of 200 s from seed 82 on found no burst. That change was not kept. Passes that wait for a paused server, or a bulk backlog, would delay
-  all new requests far longer, and it changes the latency of every cluster, which was not measured.
+- **Too many passes.** A group's last server completes 36 passes a second, because each costs a slice of 22 ms whatever its rows. The gateways sent more, of 1 to 3 rows each, and its
+  queue grew to 1.7 s. Once the base latency no longer included queue delay, the interval between passes stayed short, and 188 of 200 seeds had a burst.
+
+  | The interval | Seeds with a burst |
+  |---|---|
+  | Its cap follows the median pass instead of the base latency | 3 of 40 |
+  | No reduction for few partitions while the median pass is late | 1 of 60 |
+  | At least a quarter of the oldest pass's age, while over two are in flight and it is late | 0 of 100 |
+  | The same with the second oldest, so that one pass that waits for a paused server delays no other (chosen) | 1 of 100, and 1 of 160 a commit later |
+
+- **Open.** The one remaining burst that we traced was 76 refusals by admission control, 2 s after the loss. With slower last servers it is common (`KnownIssueLastServersLetScoresTimeOut`).
   On 400 servers, commits stopped for 2.1 s and the scores were refused as stale. That has another cause, which the simulation does not show.
   In 46 runs with 24 to 400 servers, the longest commit gap was 0.76 s, so the gap has no expected failure. They varied the cost model, the scoring load, and a loss at once or over up to 2 s.
