@@ -29,9 +29,16 @@ void SortInputs(std::span<Input> inputs) {
 }  // namespace
 
 float RowBatch::GetMaxMagnitude() const {
-  float magnitude = 0;
-  for (const Input& input : inputs_) magnitude = std::max(magnitude, std::abs(input.value));
-  return magnitude;
+  double max_mean_square = 0;
+  for (uint32_t index = 0; index < row_count(); ++index) {
+    const uint32_t input_count = offsets_[index + 1] - offsets_[index];
+    double square_sum = 0;
+    for (const Input& input : std::span(inputs_).subspan(offsets_[index], input_count)) {
+      square_sum += double{input.value} * input.value;
+    }
+    max_mean_square = std::max(max_mean_square, square_sum / std::max(input_count, 1U));
+  }
+  return static_cast<float>(std::sqrt(max_mean_square));
 }
 
 RowBatch RowBatch::CopyRows(uint32_t row_begin, uint32_t row_count) const {

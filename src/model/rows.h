@@ -33,7 +33,8 @@ class RowBatch {
                                       offsets_[row_index + 1] - offsets_[row_index]);
   }
 
-  // The largest magnitude of an input value, or 0.
+  // The largest root mean square of one row's values. Two fields that share an input, whose value
+  // is then 2, hardly raise it.
   float GetMaxMagnitude() const;
 
   // Requires that the batch has those rows.
