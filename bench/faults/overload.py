@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Measures overloads and demanding clients beside a passing load (docs/failures.md).
 
-Each of three servers gets one of the last available cores, and all other processes share the rest.
+Each of up to three servers gets one of the last available cores. The clients get half of the other
+cores, and the gateway and the controllers the rest.
 NEUROCUT_BINARY names the binary (default: build/bin/neurocut).
 """
 
@@ -34,7 +35,8 @@ from harness.cluster import Cluster  # noqa: E402
 MODEL_TEXT = (
     SOURCE_DIRECTORY / "examples/small.toml"
 ).read_text() + "fan_out = 250\ndense_neurons = 0\n[training.hidden]\nmax_active = 0\n"
-SERVER_COUNT = 3
+MAX_SERVER_COUNT = 3
+MIN_CORE_COUNT = 4
 FIELD_NAMES = [f"f{index:02}" for index in range(48)]
 ROW_POOL_SIZE = 10_000
 FILE_ROW_COUNT = 50_000
@@ -98,7 +100,9 @@ class Client:
         return [exchange for exchange in exchanges if exchange.send_seconds >= 0]
 
 
-def print_result(client: Client, exchanges: list[Exchange], seconds: float) -> None:
+def print_result(
+    client: Client, exchanges: list[Exchange], seconds: float, passing_rate: float
+) -> None:
     def format_prompt_share(end_seconds: float) -> str:
         latencies = [item.latency_seconds for item in exchanges if item.send_seconds < end_seconds]
         return f"{sum(value < PROMPT_SECONDS for value in latencies) / max(1, len(latencies)):.2%}"
@@ -111,7 +115,8 @@ def print_result(client: Client, exchanges: list[Exchange], seconds: float) -> N
         text += f", p99 {served[len(served) * 99 // 100] * 1000:.0f} ms"
     if not client.is_producer:
         on_time_count = sum(latency < MISS_SECONDS for latency in served)
-        text += f"; on time {on_time_count * client.row_count / seconds:.0f} rows/s"
+        on_time_rate = on_time_count * client.row_count / seconds
+        text += f"; on time {on_time_rate:.0f} rows/s ({on_time_rate / passing_rate:.0%} of passing)"
         text += f", misses {1 - on_time_count / len(exchanges):.2%}"
         text += f"; answered in 100 ms {format_prompt_share(seconds)}"
         text += f" (first second {format_prompt_share(1)})"
@@ -119,7 +124,11 @@ def print_result(client: Client, exchanges: list[Exchange], seconds: float) -> N
 
 
 def run_case(
-    cluster: Cluster, clients: list[Client], seconds: float, action: Callable[[], None] | None
+    cluster: Cluster,
+    clients: list[Client],
+    seconds: float,
+    passing_rate: float,
+    action: Callable[[], None] | None,
 ) -> None:
     """Reports on the time from 0 to `seconds`, with one line for all clients of equal name."""
     port = int(cluster.list_urls()[0].rpartition(":")[2])
@@ -136,7 +145,7 @@ def run_case(
         for client, future in zip(clients, futures, strict=True):
             exchanges[client.name].extend(future.result())
     for name, client in {client.name: client for client in clients}.items():
-        print_result(client, exchanges[name], seconds)
+        print_result(client, exchanges[name], seconds, passing_rate)
 
 
 def pause_server(cluster: Cluster) -> None:
@@ -168,8 +177,12 @@ def list_cases(score_rate: float, train_rate: float) -> dict[str, list[Client]]:
         "passing": make_load(score_rate),
         "pause": make_load(score_rate),
         "3x": make_overload(),
+        "3x-from-idle": [Client("scores", 3 * score_rate), producer],
+        "3x-8-rows": make_overload(row_count=8),
         "3x-64-rows": make_overload(row_count=64),
         "3x-65-rows": make_overload(row_count=65),
+        "3x-200-rows": make_overload(row_count=200),
+        "3x-timeout-20": make_overload(timeout_ms=20),
         "3x-timeout-50": make_overload(timeout_ms=50),
         "3x-timeout-100": make_overload(timeout_ms=100),
         "one-connection": [*others, Client("excess", 3 * score_rate, connection_count=1)],
@@ -188,6 +201,10 @@ def list_cases(score_rate: float, train_rate: float) -> dict[str, list[Client]]:
         "backfill": [
             *others,
             Client("backfill", 40_000, 100, is_producer=True, connection_count=400),
+        ],
+        "training-flood": [
+            *others,
+            Client("flood", None, 100, is_producer=True, connection_count=400),
         ],
         "queries": [
             *others,
@@ -212,9 +229,11 @@ def main() -> None:
     arguments = parser.parse_args()
     cases = list_cases(arguments.score_rate, arguments.train_rate)
     cores = sorted(os.sched_getaffinity(0))
-    if len(cores) <= SERVER_COUNT:
-        parser.error(f"needs {SERVER_COUNT + 1} cores, but {len(cores)} are available")
-    os.sched_setaffinity(0, cores[:-SERVER_COUNT])
+    if len(cores) < MIN_CORE_COUNT:
+        parser.error(f"needs {MIN_CORE_COUNT} cores, but {len(cores)} are available")
+    server_count = min(MAX_SERVER_COUNT, len(cores) - 2)
+    client_core_count = (len(cores) - server_count) // 2
+    os.sched_setaffinity(0, cores[client_core_count:-server_count])
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(Path(directory) / "cluster")
         model, table = Path(directory) / "model.toml", Path(directory) / "rows.jsonl"
@@ -228,11 +247,12 @@ def main() -> None:
             "file": functools.partial(score_file, cluster, table),
         }
         try:
-            cluster.start(model=model, partitions=1, replicas=SERVER_COUNT, threads=1, port=0)
-            pin_servers(cluster, cores[-SERVER_COUNT:])
+            cluster.start(model=model, partitions=1, replicas=server_count, threads=1, port=0)
+            pin_servers(cluster, cores[-server_count:])
+            os.sched_setaffinity(0, cores[:client_core_count])
             for name in arguments.cases or cases:
                 print(f"{name} (load average {os.getloadavg()[0]:.0f}):", flush=True)
-                run_case(cluster, cases[name], arguments.seconds, actions.get(name))
+                run_case(cluster, cases[name], arguments.seconds, arguments.score_rate, actions.get(name))
         finally:
             cluster.stop()
 

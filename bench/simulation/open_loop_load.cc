@@ -82,6 +82,7 @@ void OpenLoopLoad::StartScore() {
                     ScoreRecord& score = scores_[index];
                     score.latency = DrawReplyTime(gateway) - score.send_time;
                     score.is_served = reply.ok();
+                    score.is_refused = absl::IsResourceExhausted(reply.status());
                     if (!reply.ok()) return;
                     score.gateway = gateway;
                     score.is_forwarded = reply->stage_times.is_forwarded;
@@ -157,6 +158,9 @@ void OpenLoopLoad::FillSummary(RunSummary& summary) const {
   summary.score_p50 = GetQuantileMilliseconds(latencies, 0.5);
   summary.score_p99 = GetQuantileMilliseconds(latencies, 0.99);
   summary.miss_percent = 100 * GetWorstMissShare(10s);
+  const auto scores = std::span(scores_).subspan(warmup_score_count_);
+  summary.refused_percent = 100.0 * std::ranges::count_if(scores, &ScoreRecord::is_refused) /
+                            std::max<size_t>(scores.size(), 1);
   summary.acknowledgement_p99 = GetQuantileMilliseconds(acknowledgement_latencies_, 0.99);
 }
 

@@ -45,6 +45,7 @@ class OpenLoopLoad {
     TimePoint send_time;
     std::optional<Duration> latency;  // Absent until there is a reply.
     bool is_served = false;
+    bool is_refused = false;
     runtime::ScoreParts parts{};
     NodeId gateway;
     bool is_forwarded = false;

@@ -70,7 +70,8 @@ void PrintSummaries(std::span<const RunSummary> runs, size_t group_size) {
               {"ack p99", &RunSummary::acknowledgement_p99},
               {"score p50", &RunSummary::score_p50},
               {"p99", &RunSummary::score_p99},
-              {"miss %", &RunSummary::miss_percent, 1}},
+              {"miss %", &RunSummary::miss_percent, 1},
+              {"refused %", &RunSummary::refused_percent, 1}},
              runs, group_size);
   PrintTable("ms a step, by phase",
              ListEnumColumns(*wire::AttemptTrace::Phase_descriptor(), &RunSummary::phase_times),

@@ -21,6 +21,7 @@ struct RunSummary {
   double score_p50 = 0;
   double score_p99 = 0;
   double miss_percent = 0;
+  double refused_percent = 0;
   // For each prepared attempt; see wire::StepDelayReport.
   std::vector<double> phase_times;
   std::vector<double> delay_times;
