@@ -40,6 +40,9 @@ struct AbsentField {
   uint32_t required_index = 0;  // In GuardSettings::required_fields.
 };
 
+// Admission refuses no request of this connection, so that an overloaded gateway stays ready.
+inline constexpr uint64_t kProbeConnectionId = uint64_t{1} << 63;
+
 struct ScoreRequest {
   std::string rows;        // RowBatch::Encode.
   uint32_t row_count = 0;  // From 1 to kMaxRowsPerRequest.

@@ -45,7 +45,7 @@ bool AdmissionController::IsOverLimit(const Ticket& ticket) const {
   const double limit = GetLimit(ticket.timeout);
   // Connections have equal shares of the limit. One that is over its share gets as little as half
   // of the limit, so that a queue which it alone causes leaves the others on time.
-  if (size_ < std::max(kMinQueueSize, limit / 2)) return false;
+  if (ticket.is_probe() || size_ < std::max(kMinQueueSize, limit / 2)) return false;
   const auto connection = connections_.find(ticket.connection_id);
   const double own_size = connection == connections_.end() ? 0 : connection->second.size;
   return own_size + std::min(ticket.size, GetMeanConnectionSize()) >=
@@ -53,7 +53,7 @@ bool AdmissionController::IsOverLimit(const Ticket& ticket) const {
 }
 
 bool AdmissionController::IsExcess(const Ticket& ticket) const {
-  return size_ - ticket.size >= GetLimit(ticket.timeout) &&
+  return !ticket.is_probe() && size_ - ticket.size >= GetLimit(ticket.timeout) &&
          connections_.at(ticket.connection_id).size >= GetMeanConnectionSize() / 2;
 }
 

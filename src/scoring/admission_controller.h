@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "runtime/gateway_service.h"
 #include "runtime/tuning.h"
 #include "scoring/link_queue_meter.h"
 #include "scoring/overload_detector.h"
@@ -20,6 +21,8 @@ namespace neurocut::scoring {
 class AdmissionController {
  public:
   struct Ticket {
+    bool is_probe() const { return connection_id == runtime::kProbeConnectionId; }
+
     uint64_t connection_id = 0;
     double size = 0;
     Duration timeout{};

@@ -66,7 +66,7 @@ TimePoint MicroBatch::GetRefusalTime() const {
 void MicroBatch::RefuseLateRequests() {
   is_refused_ = true;
   for (PendingScore& request : requests_) {
-    if (!request.on_reply) continue;
+    if (!request.on_reply || request.ticket.is_probe()) continue;
     if (job_) {
       std::exchange(request.on_reply, [](const auto&) {})(MakeOverloadError());
     } else {

@@ -3,6 +3,7 @@
 
 #include <stop_token>
 
+#include "model/rows.h"
 #include "tests/scoring/loaded_cluster.h"
 
 namespace neurocut::scoring {
@@ -70,6 +71,26 @@ TEST_P(FirstSecondTest, RequestsOfManyRowsAreAnsweredPromptly) {
 
 INSTANTIATE_TEST_SUITE_P(RowCountsAndSeeds, FirstSecondTest,
                          testing::Combine(testing::Values(64, 65), simulation::ListSeeds(2)));
+
+// A load balancer would otherwise move the gateway's load to others, which are overloaded too.
+TEST(ReadinessTest, ProbesAreServedInAnOverloadWithManyConnections) {
+  LoadedCluster run;
+  const Client& flood =
+      run.AddClient({.rows_per_second = 3 * kPassingRate, .connection_count = 2000});
+  runtime::ScoreRequest probe = run.MakeScoreRequest({});
+  probe.connection_id = runtime::kProbeConnectionId;
+  constexpr int kProbeCount = 50;
+  int served_count = 0;
+  for (int index = 0; index < kProbeCount; ++index) {
+    run.scheduler().RunFor(20ms);
+    run.cluster().CallGateway(run.gateway(), [&](runtime::GatewayService& service) {
+      service.Score(probe, [&](const auto& reply) { served_count += reply.ok() ? 1 : 0; });
+    });
+  }
+  run.FinishLoad(200ms);
+  EXPECT_GT(flood.CountAnswers(StatusCode::kResourceExhausted), 0);
+  EXPECT_EQ(served_count, kProbeCount);
+}
 
 TEST(SlightOverloadTest, ExcessIsRefusedInsteadOfSlow) {
   LoadedCluster run;
@@ -228,6 +249,28 @@ void ExpectCostlyRowsToDelayNoOthers(ClientOptions options, Duration duration) {
 
 TEST(CostlyRowsTest, LargeValuesOfOneConnectionStayBulk) {
   ExpectCostlyRowsToDelayNoOthers({.window = 64, .input_value = 1000}, 2s);
+}
+
+TEST(CostlyRowsTest, FieldsThatShareAnInputLeaveARowLive) {
+  LoadedCluster run;
+  run.AddClient({.rows_per_second = 500});
+  run.scheduler().RunFor(500ms);
+  std::vector<model::Input> inputs;
+  for (uint32_t index = 0; index < 48; ++index) inputs.push_back({std::max(index, 2U), 1});
+  model::RowBatch rows;
+  ASSERT_TRUE(rows.AppendRow(inputs, /*input_neuron_count=*/48).ok());
+  const runtime::ScoreRequest request{
+      .rows = rows.Encode(), .row_count = 1, .max_input_magnitude = rows.GetMaxMagnitude()};
+  run.cluster().set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
+    EXPECT_NE(message.stage_request().pass_class(), wire::BULK_SCORING);
+    return true;
+  });
+  bool is_served = false;
+  run.cluster().CallGateway(run.gateway(), [&](runtime::GatewayService& service) {
+    service.Score(request, [&](const auto& reply) { is_served = reply.ok(); });
+  });
+  run.FinishLoad(200ms);
+  EXPECT_TRUE(is_served);
 }
 
 TEST(CostlyRowsTest, SingleWideRowsAreBulk) {
