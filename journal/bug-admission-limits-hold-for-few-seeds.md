@@ -1,4 +1,6 @@
-# Admission control missed its limits with other seeds (partly fixed)
+# Admission control missed its limits with other seeds
+
+The controller of [queue-delay.md](queue-delay.md) has since fixed the cases below, and their expected failures are regular tests.
 
 Found by a model auditing the tests: several ran one seed, or had an eased limit.
 
@@ -17,7 +19,7 @@ The constants were chosen on seeds 1 to 30. Of the 960 cases of seeds 90,001 to 
 **Cost.** Two cases that passed now fail, and are expected failures (`IsKnownIssue`): in one, 1.1% of the admitted scores of an overload are late, and in the other
 the limit does not return within 300 ms after 4 s of spare capacity. The change was not measured on many machines.
 
-**Still open.**
+**Left open then.**
 
 - With a mean delay of 40 ms, each other set of 30 seeds that was tried refuses 0.5% to 2.1% of a passing load, against a limit of 0.3% (`KnownIssueMoreThanTheExcessIsRefused`).
 - With an idle latency of 27 ms, about 3% of the seeds have a window of an overload in which 1.0% to 1.4% of the admitted scores are late: 3 of 90 before the rule for a doubled queue, and 2 of 90 with it.

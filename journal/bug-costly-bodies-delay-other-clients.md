@@ -22,4 +22,4 @@ hold hundreds of megabytes.
 **Cost.** One more thread for each HTTP thread, and a costly body is parsed in part up to three times. Longer categories, which were accepted, get 400.
 
 **Limits.** Bodies over 8 MiB, or as costly, still wait for each other (`KnownIssueJobsOverTheBudgetWaitForEachOther`). The calls of one gRPC connection each have a position in these queues.
-The budget is for each body, so many small costly batches in one read add up; `ParseLimiter` bounds that only for scores.
+The budget is for each body, so small costly batches add up, until they have the bytes that `ParseLimiter` gives training in one iteration.

@@ -12,7 +12,10 @@ with most requests and most connections. Readiness probes do not count.
 At first a connection counted from its first request. A model testing that found that two single requests with a sparse row made a service's ordinary scores
 bulk for a minute (`two-small-requests-demote-live-scores`). A connection now counts from its 16th request.
 
-**Tests.** `CostlyRowsTest.LargeValuesOfOneConnectionStayBulk` in `tests/scoring/overload_test.cc`, and `usual_value_test.cc`.
+A row's value was at first its largest. But two fields that hash to one input give it the value 2, so ordinary rows were bulk, with all that was pipelined behind them.
+A trace of admission on real processes showed that: with `examples/small.toml`, the bulk class got a few percent of a passing load of single rows, and up to half of an overload. The value is now the row's root mean square.
+
+**Tests.** `CostlyRowsTest.FieldsThatShareAnInputLeaveARowLive` and `CostlyRowsTest.LargeValuesOfOneConnectionStayBulk` in `tests/scoring/overload_test.cc`, and `usual_value_test.cc`.
 
 **Cost.** If at least half of the counted connections send rows with half the values of the others, as lasting health checks with sparse rows may, the others' scores are bulk
 (`KnownIssueTest.ConnectionWithSmallValuesMakesAnotherOnesScoresBulk`). A connection's id is its address in memory, so successive short connections can count as one.

@@ -1,5 +1,7 @@
 # Refusing only where it helps
 
+[queue-delay.md](queue-delay.md) has since replaced the estimates of the base latency and of the capacity, and the probes.
+
 ## Problem
 
 The controller of [admission.md](admission.md) (last in 661032b) had four faults.
@@ -103,4 +105,4 @@ the descriptor table. Growing the table at start-up removed those misses.
   refusals then went on for up to 12 s.
 - A load within about 1.3 times the capacity was late for up to 3 s before anything was refused ([since fixed](bug-slight-overload-refused-late.md)). At 63,000 rows a second offered and about 54,000 served,
   4% of single rows and 20% of 64-row or 65-row requests took over 100 ms. Bulk scoring has since stopped waiting for a failover, which was not measured at that load.
-- `ParseLimiter` does nothing for 8 s after an idle period, or for a few connections, whose reads are too short to delay others.
+- `ParseLimiter` does nothing for a few connections, whose reads are too short to delay others.

@@ -116,7 +116,9 @@ def print_result(
     if not client.is_producer:
         on_time_count = sum(latency < MISS_SECONDS for latency in served)
         on_time_rate = on_time_count * client.row_count / seconds
-        text += f"; on time {on_time_rate:.0f} rows/s ({on_time_rate / passing_rate:.0%} of passing)"
+        text += (
+            f"; on time {on_time_rate:.0f} rows/s ({on_time_rate / passing_rate:.0%} of passing)"
+        )
         text += f", misses {1 - on_time_count / len(exchanges):.2%}"
         text += f"; answered in 100 ms {format_prompt_share(seconds)}"
         text += f" (first second {format_prompt_share(1)})"
@@ -252,7 +254,9 @@ def main() -> None:
             os.sched_setaffinity(0, cores[:client_core_count])
             for name in arguments.cases or cases:
                 print(f"{name} (load average {os.getloadavg()[0]:.0f}):", flush=True)
-                run_case(cluster, cases[name], arguments.seconds, arguments.score_rate, actions.get(name))
+                run_case(
+                    cluster, cases[name], arguments.seconds, arguments.score_rate, actions.get(name)
+                )
         finally:
             cluster.stop()
 

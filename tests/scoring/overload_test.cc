@@ -255,8 +255,8 @@ TEST(CostlyRowsTest, FieldsThatShareAnInputLeaveARowLive) {
   LoadedCluster run;
   run.AddClient({.rows_per_second = 500});
   run.scheduler().RunFor(500ms);
-  std::vector<model::Input> inputs;
-  for (uint32_t index = 0; index < 48; ++index) inputs.push_back({std::max(index, 2U), 1});
+  std::vector<model::Input> inputs(48);
+  for (uint32_t index = 0; index < 48; ++index) inputs[index] = {std::max(index, 2U), 1};
   model::RowBatch rows;
   ASSERT_TRUE(rows.AppendRow(inputs, /*input_neuron_count=*/48).ok());
   const runtime::ScoreRequest request{

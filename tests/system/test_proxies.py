@@ -186,41 +186,6 @@ def test_status_and_admin_paths_pass_while_no_gateway_is_ready(
     assert "action is missing" in proxy.send_request("/v1/admin/actions", {}).text
 
 
-class GatewayRemovedError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=GatewayRemovedError, reason="429 counts as a failed probe")
-def test_haproxy_keeps_gateways_whose_probes_get_429(create_deployment, start_proxy, capfd):
-    """A removal would move a gateway's load to the others, which are overloaded too."""
-    probed_hosts = []
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            is_probe = self.path == "/v2/health/ready"
-            self.send_response(429 if is_probe else 200)
-            self.send_header("Content-Length", "0")
-            self.end_headers()
-            if is_probe:
-                probed_hosts.append(self.server.server_address[0])
-
-    deployment = create_deployment()
-    nodes = deployment.list_node_configs("gateway")
-    with contextlib.ExitStack() as stack:
-        for node in nodes:
-            stack.enter_context(serve_as_gateway(deployment, node, Handler))
-        host = start_proxy("haproxy", deployment)
-        # The HTTP and gRPC backends both probe, and each removes a gateway after 2 failures.
-        wait_until(
-            lambda: all(probed_hosts.count(node["host"]) >= 6 for node in nodes),
-            "each gateway has answered 3 probes of each backend",
-        )
-        proxy = dataclasses.replace(deployment.get_gateway(), url=f"https://{host}:8443")
-        if "wrong status, code: 429" in capfd.readouterr().err:
-            raise GatewayRemovedError
-        assert proxy.send_request("/v1/model").status_code == 200
-
-
 def test_nginx_serves_grpc_while_gateways_restart_in_turn(create_deployment, start_proxy):
     deployment = create_deployment()
     deployment.start()

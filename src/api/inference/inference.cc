@@ -70,8 +70,11 @@ Status CheckModelName(std::string_view name, std::string_view version,
 runtime::ScoreRequest MakeReadinessProbe() {
   model::RowBatch rows;
   NEUROCUT_CHECK(rows.AppendRow({}, 0).ok());
-  return {
-      .rows = rows.Encode(), .row_count = 1, .timeout = kProbeTimeout, .connection_id = runtime::kProbeConnectionId, .max_input_magnitude = 0};
+  return {.rows = rows.Encode(),
+          .row_count = 1,
+          .timeout = kProbeTimeout,
+          .connection_id = runtime::kProbeConnectionId,
+          .max_input_magnitude = 0};
 }
 
 // A row over the model's work limit was evaluated too.
