@@ -11,6 +11,7 @@
 - **Open: a pause after every snapshot.** A process that is paused that long loses its lease, and copies another snapshot (`ServerThatIsPausedBeyondItsLeaseRejoinsAfterAnotherSnapshot`).
   If that happens each time, it stays out of the view until the pauses end (`KnownIssueServerThatIsPausedAfterEverySnapshotNeverRejoins`). The source cannot tell a paused reader
   from a dead one, and a lease holds the old values of every later step in its memory. So any lease must end, and a longer one only needs a longer pause.
+- **Narrowed** by the [delta log](delta-log.md): the pause must now outlast what the log holds, which for 6 s needs a partition of a few megabytes at most.
 - **Attempt.** With an expired lease kept for 60 s more, within the source's memory limit, that server rejoined. But every reader that dies during a copy then holds up to that limit
   on a healthy source for a minute, and `StateSourceTest.ReleasesTheVersionOfAReaderThatStaysSilent` failed. It was not kept: a server with such pauses would leave the view at the next one.
 - **Cost.** Two small messages a second during the digest. No real server has been seen to exceed the allowance.

@@ -145,6 +145,11 @@ TEST(RecoveryTest, ServerThatRestartsAfterItsPassDeclinesToPrepare) {
   EXPECT_GT(declined_count, 0);
 }
 
+// With 0 bytes, the delta log of a scenario's small model holds a few steps at most.
+ClusterOptions MakeDeltaLogOptions(uint64_t min_log_bytes) {
+  return {.partition_count = 1, .tuning = {.storage = {.min_delta_log_bytes = min_log_bytes}}};
+}
+
 TEST(RecoveryTest, ServerWithASlowDigestRejoinsAfterOneSnapshot) {
   const auto run_scenario = [](Simulation& run) {
     const NodeId server(2);
@@ -166,7 +171,7 @@ TEST(RecoveryTest, ServerWithASlowDigestRejoinsAfterOneSnapshot) {
     EXPECT_EQ(transfer_ids.size(), 1);
     run.cluster.set_interceptor(nullptr);
   };
-  RunScenario({.partition_count = 1}, run_scenario, 1);
+  RunScenario(MakeDeltaLogOptions(0), run_scenario, 1);
 }
 
 // Restarts a server, and pauses its process beyond the lease after each of the first
@@ -196,7 +201,17 @@ TEST(RecoveryTest, ServerThatIsPausedBeyondItsLeaseRejoinsAfterAnotherSnapshot) 
     EXPECT_TRUE(RejoinWithPauses(run, /*paused_copy_count=*/1, copy_count));
     EXPECT_EQ(copy_count, 2);
   };
-  RunScenario({.partition_count = 1}, run_scenario, 1);
+  RunScenario(MakeDeltaLogOptions(0), run_scenario, 1);
+}
+
+TEST(RecoveryTest, ServerThatIsPausedAfterEverySnapshotRejoinsIfTheDeltaLogCoversThePause) {
+  const auto run_scenario = [](Simulation& run) {
+    run.cluster.GetMachine(NodeId(2)).disk.RestoreImage({});
+    int copy_count = 0;
+    EXPECT_TRUE(RejoinWithPauses(run, /*paused_copy_count=*/INT_MAX, copy_count));
+    EXPECT_EQ(copy_count, 1);
+  };
+  RunScenario(MakeDeltaLogOptions(1 << 20), run_scenario, 1);
 }
 
 // journal/bug-slow-digest-prevents-rejoin.md
@@ -206,7 +221,7 @@ TEST(RecoveryTest, KnownIssueServerThatIsPausedAfterEverySnapshotNeverRejoins) {
     EXPECT_FALSE(RejoinWithPauses(run, /*paused_copy_count=*/INT_MAX, copy_count));
     EXPECT_GE(copy_count, 4);
   };
-  RunScenario({.partition_count = 1}, run_scenario, 1);
+  RunScenario(MakeDeltaLogOptions(0), run_scenario, 1);
 }
 
 TEST(RecoveryTest, DiskErrorClearsOnAnIdleCluster) {
