@@ -14,7 +14,7 @@ constexpr double kMaxLimit = 200'000;
 // path that the gateway cannot see.
 constexpr double kLateLatencyShare = 0.8;
 // A queue of this share of the base latency keeps the cluster busy.
-constexpr double kQueueToBaseRatio = 0.3;
+constexpr double kQueueToBaseRatio = 0.2;
 // An answer has waited in a queue from this share of the allowed latency.
 constexpr double kMinQueueDelayShare = 0.1;
 // The weight of one update in the base latency, and in the sums that show the queue.
@@ -108,26 +108,14 @@ void AdmissionController::Release(TimePoint now, const Ticket& ticket, Outcome o
   if (outcome != Outcome::kDropped) AddSample(now, ticket, outcome, delays);
 }
 
-// A network's delay can drift without any queue. So the link counts only if it has most of the
-// queue delay, and an overload keeps the verdict of its start.
-Duration AdmissionController::MeasureLinkQueue(TimePoint now, const Delays& delays) {
-  link_queue_.AddSample(now, delays.transit, /*may_raise_base=*/!is_overloaded());
-  const Duration delay = link_queue_.GetQueueDelay();
-  if (!is_overloaded()) {
-    is_link_saturated_ = delay > std::max(delays.queue, tuning_.scoring.score_latency_target / 2);
-  } else if (drain_rate_ < detector_.peak_throughput() / 2) {
-    is_link_saturated_ = false;  // The limit has lowered the throughput instead of the delay.
-  }
-  return is_link_saturated_ ? delay : Duration();
-}
-
 void AdmissionController::AddSample(TimePoint now, const Ticket& ticket, Outcome outcome,
                                     const Delays& delays) {
   const double latency = std::max(ToSeconds(now - ticket.admission_time), ToSeconds(1us));
   // No server reports on an expired request, so all but its base latency counts as queue delay.
   double queue_delay = latency - base_latency_;
   if (outcome == Outcome::kServed) {
-    queue_delay = std::min(ToSeconds(delays.queue + MeasureLinkQueue(now, delays)), latency);
+    const Duration link_delay = link_queue_.AddSample(now, delays.transit, is_overloaded());
+    queue_delay = std::min(ToSeconds(delays.queue + link_delay), latency);
     interval_.served_size += ticket.size;
     served_size_ += ticket.size;
     ++samples_.served_count;
@@ -172,6 +160,10 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
                           (interval_.max_excess_seconds - base_latency_);
   interval_.has_queue = has_queue_ = recent_samples_.queued_count > recent_samples_.count / 2;
   const bool was_overloaded = is_overloaded();
+  if (was_overloaded && link_queue_.is_saturated() &&
+      drain_rate_ < detector_.peak_throughput() / 2) {
+    link_queue_.ResetBase();  // The limit has lowered the throughput instead of the delay.
+  }
   detector_.Update(now, std::exchange(interval_, {}));
   return is_overloaded() && !was_overloaded;
 }

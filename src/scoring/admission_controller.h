@@ -88,7 +88,6 @@ class AdmissionController {
   double GetAllowedLatency(double share, Duration timeout) const;
   double GetMeanConnectionSize() const { return size_ / static_cast<double>(connections_.size()); }
   bool IsOverLimit(const Ticket& ticket) const;
-  Duration MeasureLinkQueue(TimePoint now, const Delays& delays);
   void AddSample(TimePoint now, const Ticket& ticket, Outcome outcome, const Delays& delays);
 
   const runtime::Tuning& tuning_;
@@ -99,8 +98,7 @@ class AdmissionController {
   double virtual_time_ = 0;
 
   OverloadDetector detector_;
-  LinkQueueMeter link_queue_;
-  bool is_link_saturated_ = false;
+  LinkQueueMeter link_queue_{tuning_.scoring.score_latency_target / 2};
   TimePoint update_time_ = kDistantPast;
   OverloadDetector::Interval interval_;
   Samples samples_;

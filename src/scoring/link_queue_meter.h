@@ -11,16 +11,25 @@ namespace neurocut::scoring {
 // delays only some replies, whereas a queue delays even the fastest.
 class LinkQueueMeter {
  public:
-  Duration GetQueueDelay() const {
-    return recent_.GetMin() - std::min(recent_.GetMin(), base_.GetMin());
+  // A network's delay can drift by `max_drift` without any queue.
+  explicit LinkQueueMeter(Duration max_drift) : max_drift_(max_drift) {}
+
+  // Returns the queue delay. `transit` is as in dataflow::PassDelays. In an overload, admission
+  // holds a short queue on purpose, which must count neither as drift nor as part of the base.
+  Duration AddSample(TimePoint now, Duration transit, bool is_overloaded) {
+    recent_.AddSample(now, transit, kRecentWindow, /*may_rise=*/true);
+    base_.AddSample(now, transit, kBaseWindow, /*may_rise=*/!is_overloaded);
+    const Duration delay = std::max(recent_.GetMin() - base_.GetMin(), 0ns);
+    is_saturated_ = delay > max_drift_ || (is_saturated_ && is_overloaded);
+    return is_saturated_ ? delay : 0ns;
   }
 
-  // `transit` is as in dataflow::PassDelays. Pass `may_raise_base` = false while admission holds a
-  // queue on purpose, which would otherwise become part of the base.
-  void AddSample(TimePoint now, Duration transit, bool may_raise_base) {
-    recent_.AddSample(now, transit, kRecentWindow, /*may_rise=*/true);
-    base_.AddSample(now, transit, kBaseWindow, may_raise_base);
+  // The present delay is no queue, and becomes the base.
+  void ResetBase() {
+    base_ = recent_;
+    is_saturated_ = false;
   }
+  bool is_saturated() const { return is_saturated_; }
 
  private:
   static constexpr Duration kRecentWindow = 25ms;
@@ -42,8 +51,10 @@ class LinkQueueMeter {
     TimePoint start_time = kDistantPast;
   };
 
+  const Duration max_drift_;
   WindowedMin recent_;
   WindowedMin base_;
+  bool is_saturated_ = false;
 };
 
 }  // namespace neurocut::scoring

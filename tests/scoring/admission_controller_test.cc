@@ -280,6 +280,14 @@ TEST_P(AdmissionControllerTest, SaturatedLinkIsAnOverload) {
   EXPECT_EQ(RunFor(5s, {kPassingRate}).refused_count, 0);
 }
 
+TEST_P(AdmissionControllerTest, LinkThatSaturatesInAnOverloadDoesNotRaiseTheBaseLatency) {
+  RunFor(3s, {3 * kPassingRate});
+  model_.MoveQueueToLink();
+  // The link's queue counts only once it exceeds the drift, which makes some answers late.
+  EXPECT_LT(RunFor(2s, {3 * kPassingRate}).miss_share, 0.25);
+  EXPECT_LT(RunFor(5s, {3 * kPassingRate}).miss_share, 0.01);
+}
+
 TEST_P(AdmissionControllerTest, NetworkThatSlowsInAnOverloadDoesNotLatchTheLimit) {
   RunFor(5s, {3 * kPassingRate});
   const QueueModel::Conditions slow{.offered_rate = kPassingRate, .delay = 60ms};
