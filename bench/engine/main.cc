@@ -146,7 +146,7 @@ class Benchmark {
 
   // Consumes the input.
   void ReplayRouter(Recording& recording) {
-    dataflow::Pass pass(cluster_.graph(), std::move(recording.input));
+    dataflow::Pass pass(cluster_.graph(), std::move(recording.input), &replay_cache_);
     std::string request;
     for (auto exchange = recording.exchanges.begin(); !pass.is_finished(); pass.FinishHop()) {
       const std::span<const PartitionId> partitions = pass.hop().partitions;
@@ -191,6 +191,8 @@ class Benchmark {
 
   tools::TrafficGenerator traffic_;
   engine::EngineCluster cluster_;
+  // The cluster's cache has every input of a recorded pass.
+  dataflow::InputDestinationCache replay_cache_{cluster_.graph()};
   Options options_;
   uint64_t next_row_ = 0;
   Version previous_version_;

@@ -34,7 +34,7 @@ LayerTable::LayerTable(const plan::StageGraph& graph, uint32_t layer_index, uint
       layer_index_(layer_index),
       row_count_(row_count) {}
 
-void LayerTable::AddInputs(const model::RowBatch& rows) {
+void LayerTable::AddInputs(const model::RowBatch& rows, const InputDestinationCache* cache) {
   ScratchArray<ActivationRecord> records;
   {
     Appender appender(records, rows.input_count());
@@ -48,6 +48,11 @@ void LayerTable::AddInputs(const model::RowBatch& rows) {
   VisitListRecords(records, [&](std::span<const ActivationRecord> part) {
     blocks_.push_back({ActivationList::FromRecords(part)});
   });
+  if (cache == nullptr || cache->is_empty()) return;
+  is_filtered_ = true;
+  for (Block& block : blocks_) {
+    block.activation_destinations = cache->FindDestinations(block.list.neurons);
+  }
 }
 
 void LayerTable::AddList(PartitionId partition, const ReturnedList& returned) {

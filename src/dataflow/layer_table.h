@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "dataflow/input_destination_cache.h"
 #include "dataflow/pass_payloads.h"
 #include "model/rows.h"
 
@@ -23,7 +24,8 @@ class LayerTable {
   // `graph` must outlive it.
   LayerTable(const plan::StageGraph& graph, uint32_t layer_index, uint32_t row_count);
 
-  void AddInputs(const model::RowBatch& rows);
+  // Filters them by `cache`, unless that is null.
+  void AddInputs(const model::RowBatch& rows, const InputDestinationCache* cache);
   // `partition` must not decrease from call to call.
   void AddList(PartitionId partition, const ReturnedList& returned);
   // Applies max_active, and adds the remaining activations to `totals`.

@@ -39,6 +39,7 @@ struct Pass::State {
 
   const plan::StageGraph& graph;
   const PassInput input;
+  InputDestinationCache* const cache;
   // Each forward request sets the stage, the budget and the thresholds.
   RequestHeader header = {.row_count = row_count()};
 
@@ -173,6 +174,7 @@ void Pass::State::MergeReplies() {
   for (size_t position = 0; const PartitionId partition : graph.GetPartitions(stage_index)) {
     for (const ReturnedList& list : *replies[position++]) {
       tables[list.layer_index].AddList(partition, list);
+      if (list.layer_index == 0 && cache != nullptr) cache->InsertList(partition, list);
     }
   }
   const std::span<const uint32_t> layers = graph.GetLayers(stage_index);
@@ -230,8 +232,8 @@ void Pass::State::ComputeOutputErrors() {
   }
 }
 
-Pass::Pass(const plan::StageGraph& graph, PassInput input)
-    : state_(new State{.graph = graph, .input = std::move(input)}) {
+Pass::Pass(const plan::StageGraph& graph, PassInput input, InputDestinationCache* cache)
+    : state_(new State{.graph = graph, .input = std::move(input), .cache = cache}) {
   State& state = *state_;
   const model::ModelSettings& settings = graph.settings();
   const uint32_t row_count = state.row_count();
@@ -254,7 +256,7 @@ Pass::Pass(const plan::StageGraph& graph, PassInput input)
   for (uint32_t layer = 0; layer < settings.layers.size(); ++layer) {
     state.tables.emplace_back(graph, layer, row_count);
   }
-  state.tables[0].AddInputs(state.input.rows);
+  state.tables[0].AddInputs(state.input.rows, cache);
   state.tables[0].SealRows(state.is_stopped, state.is_training());
   state.StartHop(Phase::kForward, 0);
 }

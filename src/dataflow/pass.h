@@ -16,6 +16,8 @@
 
 namespace neurocut::dataflow {
 
+class InputDestinationCache;
+
 struct PassInput {
   model::RowBatch rows;
   model::GlobalParameters parameters;
@@ -63,9 +65,10 @@ struct Hop {
 // backward, in reverse order. It does no I/O. Movable, and not thread-safe.
 class Pass {
  public:
-  // `graph` must outlive it. The caller validates `input`: one threshold for each layer, input ids
-  // of this model, and labels and slices that cover the rows. The pass trains if it has a slice.
-  Pass(const plan::StageGraph& graph, PassInput input);
+  // `graph` and `cache`, which may be null, must outlive it. The caller validates `input`: one
+  // threshold for each layer, input ids of this model, and labels and slices that cover the rows.
+  // The pass trains if it has a slice. `cache` changes only its requests and its work.
+  Pass(const plan::StageGraph& graph, PassInput input, InputDestinationCache* cache = nullptr);
   Pass(Pass&&) noexcept;
   Pass& operator=(Pass&&) noexcept;
   ~Pass();

@@ -13,7 +13,7 @@ RoutedPass::RoutedPass(Router& router, PassOptions options, PassInput input)
       options_(std::move(options)),
       row_count_(input.rows.row_count()),
       start_time_(router.detector_.GetTime()),
-      pass_(router.graph_, std::move(input)) {
+      pass_(router.graph_, std::move(input), &router.input_cache_) {
   NEUROCUT_CHECK(row_count_ != 0);
   router.passes_[id_] = this;
   wire::StageRequest& request = *request_.mutable_stage_request();

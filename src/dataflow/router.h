@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "dataflow/hedged_call.h"
+#include "dataflow/input_destination_cache.h"
 #include "plan/stage_graph.h"
 
 namespace neurocut::dataflow {
@@ -42,6 +43,7 @@ class Router {
 
   FailureDetector& detector_;
   const plan::StageGraph& graph_;
+  InputDestinationCache input_cache_{graph_};
   std::vector<Route> default_routes_;  // By partition.
   std::vector<Route> routes_;          // Those in use.
   ReplicaSelector selector_;

@@ -12,6 +12,9 @@
 namespace neurocut::plan {
 namespace {
 
+// With fewer, most inputs have a connection into most of the partitions.
+constexpr size_t kMinFilteredFirstStagePartitions = 16;
+
 std::vector<uint32_t> ListSourceLayers(const model::ModelSettings& settings, uint32_t layer_index) {
   if (layer_index == 0) return {0};
   if (const auto& known_layers = settings.layers[layer_index].source_layers) return *known_layers;
@@ -20,6 +23,17 @@ std::vector<uint32_t> ListSourceLayers(const model::ModelSettings& settings, uin
     if (settings.layers[index].has_outgoing_connections) layers.push_back(index);
   }
   return layers;
+}
+
+void ChooseInputDestinations(LayerRoute& route, std::span<const PartitionId> first_stage) {
+  if (std::popcount(route.destinations) < kMinFilteredInputReaders) {
+    route.destinations = 0;
+  } else if (first_stage.size() >= kMinFilteredFirstStagePartitions) {
+    route.has_first_stage_destinations = true;
+    for (const PartitionId partition : first_stage) {
+      route.destinations |= GetDestinationBit(partition);
+    }
+  }
 }
 
 void ChooseDestinationShift(LayerRoute& route) {
@@ -43,10 +57,9 @@ StageGraph::StageGraph(const model::ModelSettings& settings, model::LayerAssignm
     if (routes_[index].stage_index == stage_layers.size()) stage_layers.emplace_back();
     stage_layers[routes_[index].stage_index].push_back(index);
   }
-  if (std::popcount(routes_[0].destinations) < kMinFilteredInputReaders)
-    routes_[0].destinations = 0;
-  for (LayerRoute& route : routes_) ChooseDestinationShift(route);
   for (const std::vector<uint32_t>& layers : stage_layers) AddStage(layers);
+  ChooseInputDestinations(routes_[0], GetPartitions(0));
+  for (LayerRoute& route : routes_) ChooseDestinationShift(route);
   for (uint32_t index = 0; index < routes_.size(); ++index) {
     stages_[routes_[index].last_reader_stage].last_read_layers.push_back(index);
   }

@@ -28,6 +28,9 @@ struct LayerRoute {
   uint64_t destinations = 0;
   int destination_shift = 0;
   uint32_t destination_width = 0;
+  // Only of the inputs: `destinations` also has the first stage's partitions, so that a router can
+  // filter the inputs of its later passes.
+  bool has_first_stage_destinations = false;
   // Whether max_active can bind, and no single partition has all the candidates.
   bool is_limited_by_router = false;
 };

@@ -95,7 +95,8 @@ LocalPass EngineCluster::StartPass(dataflow::PassInput input, Version version, u
                                    std::span<GradientAccumulator> gradients) {
   std::vector<const Partition*> partitions;
   for (const auto& partition : replicas_[replica]) partitions.push_back(partition.get());
-  return {graph_, std::move(partitions), version, std::move(input), gradients, ++pass_count_};
+  return {graph_,    std::move(partitions), version,      std::move(input),
+          gradients, ++pass_count_,         &input_cache_};
 }
 
 LocalPass EngineCluster::StartScoring(const model::RowBatch& rows, Version version,

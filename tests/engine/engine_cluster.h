@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "dataflow/input_destination_cache.h"
 #include "engine/shard_updater.h"
 #include "tests/engine/local_pass.h"
 
@@ -48,6 +49,7 @@ class EngineCluster {
   uint32_t partition_count() const { return graph_.assignment().partition_count; }
   Version version() const { return version_; }
   const model::GlobalParameters& parameters() const { return parameters_; }
+  dataflow::InputDestinationCache& input_cache() { return input_cache_; }
   ThreadPool& threads() { return threads_; }
   Workspace& workspace() { return workspace_; }
   Partition& GetPartition(uint32_t replica, uint32_t partition) {
@@ -82,6 +84,7 @@ class EngineCluster {
 
   const model::ModelSettings& settings_;
   plan::StageGraph graph_;
+  dataflow::InputDestinationCache input_cache_{graph_};
   ThreadPool threads_;
   Workspace workspace_;
   std::vector<std::vector<std::unique_ptr<Partition>>> replicas_;

@@ -41,13 +41,14 @@ model::LayerAssignment DrawLayerAssignment(size_t layer_count, uint32_t partitio
 
 LocalPass::LocalPass(const plan::StageGraph& graph, std::vector<const Partition*> partitions,
                      Version version, dataflow::PassInput input,
-                     std::span<GradientAccumulator> gradients, uint64_t seed)
+                     std::span<GradientAccumulator> gradients, uint64_t seed,
+                     dataflow::InputDestinationCache* cache)
     : graph_(&graph),
       partitions_(std::move(partitions)),
       version_(version),
       gradients_(gradients),
       random_(seed),
-      pass_(graph, std::move(input)),
+      pass_(graph, std::move(input), cache),
       calls_(graph.stage_count()) {}
 
 void LocalPass::StartHop() {

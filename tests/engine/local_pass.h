@@ -36,7 +36,8 @@ class LocalPass {
   // in which replies arrive.
   LocalPass(const plan::StageGraph& graph, std::vector<const Partition*> partitions,
             Version version, dataflow::PassInput input,
-            std::span<GradientAccumulator> gradients = {}, uint64_t seed = 0);
+            std::span<GradientAccumulator> gradients = {}, uint64_t seed = 0,
+            dataflow::InputDestinationCache* cache = nullptr);
 
   // Runs one slice of each unanswered request. Returns true once the pass is finished.
   bool Advance(Workspace& workspace);

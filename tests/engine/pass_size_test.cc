@@ -21,13 +21,17 @@ void ReplaceText(std::string& text, std::string_view old_text, std::string_view 
   text.replace(offset, old_text.size(), new_text);
 }
 
-// A fiftieth of the stand-in has as many sources and destinations for each row. Its ids take 6 bits
-// less, and those are added for every source.
-TEST(PassSizeTest, StandInScoreTakesOneRequestForEachOf40PartitionsAndAtMost13Kilobytes) {
+// A fiftieth of the stand-in has as many sources and destinations for each row.
+std::unique_ptr<model::Network> MakeSmallStandIn() {
   std::string text = ReadWholeFile(EXAMPLES_DIRECTORY "/stand-in.toml").value();
   ReplaceText(text, "neurons = 20_000_000", "neurons = 400_000");
   ReplaceText(text, "communities = 2_000", "communities = 40");
-  const auto network = model::ParseGeneratedNetwork(text).value();
+  return model::ParseGeneratedNetwork(text).value();
+}
+
+// The ids take 6 bits less than the stand-in's, and those are added for every source.
+TEST(PassSizeTest, StandInScoreTakesOneRequestForEachOf40PartitionsAndAtMost13Kilobytes) {
+  const auto network = MakeSmallStandIn();
   const model::ModelSettings& settings = network->settings();
   EngineCluster cluster(*network, {.assignment = MakeGroupedAssignment(4, {22, 13, 5})});
   constexpr uint32_t kRowCount = 50;
@@ -44,6 +48,49 @@ TEST(PassSizeTest, StandInScoreTakesOneRequestForEachOf40PartitionsAndAtMost13Ki
   EXPECT_GT(cluster.workspace().visit_count() / kRowCount, 11'000);
   constexpr uint64_t kMaxSourcesPerRow = 48 * (22 + 13) + 64 * (13 + 5) + 64 * 5;
   EXPECT_LE(pass.CountPayloadBytes() / kRowCount + kMaxSourcesPerRow * 6 / 8, 13'000);
+}
+
+uint64_t CountFirstStageRequestBytes(const LocalPass& pass) {
+  uint64_t byte_count = 0;
+  for (const LocalExchange& exchange : pass.exchanges()) {
+    if (exchange.stage_index == 0) byte_count += exchange.request.size();
+  }
+  return byte_count;
+}
+
+// With 70 partitions, those of the first and the last stage share destination bits.
+TEST(PassSizeTest, CachedInputDestinationsShrinkTheFirstStageAndChangeNoResult) {
+  const auto network = MakeSmallStandIn();
+  const model::ModelSettings& settings = network->settings();
+  EngineCluster cluster(*network, {.assignment = MakeGroupedAssignment(4, {39, 22, 9})});
+  tools::TrafficGenerator traffic(*settings.features, settings.input_count(), 1);
+  constexpr uint32_t kRowCount = 50;
+  const auto score_rows = [&](uint64_t pass_index) {
+    model::RowBatch rows;
+    traffic.AppendRows({}, pass_index * kRowCount, kRowCount, rows);
+    LocalPass pass = cluster.StartScoring(rows, cluster.version(), cluster.parameters());
+    std::vector<std::pair<float, uint64_t>> results;
+    for (const RowResult& row : pass.Finish(cluster.workspace()).rows) {
+      results.emplace_back(row.logit, row.visit_count);
+    }
+    return std::pair(results, CountFirstStageRequestBytes(pass));
+  };
+  const auto [expected_results, unfiltered_bytes] = score_rows(0);
+
+  cluster.input_cache() = dataflow::InputDestinationCache(cluster.graph());
+  for (uint64_t pass_index = 1; pass_index <= 20; ++pass_index) score_rows(pass_index);
+  const auto [results, filtered_bytes] = score_rows(0);
+  EXPECT_EQ(results, expected_results);
+  EXPECT_LT(filtered_bytes, unfiltered_bytes * 70 / 100);
+
+  // One flipped bit in each entry of 16 bytes.
+  Random random(1);
+  const std::span<std::byte> bytes = cluster.input_cache().GetEntryBytes();
+  for (size_t offset = 0; offset < bytes.size(); offset += 16) {
+    bytes[offset + random.DrawBelow(16)] ^= std::byte{1} << random.DrawBelow(8);
+  }
+  EXPECT_EQ(score_rows(0), std::pair(expected_results, unfiltered_bytes));
+  EXPECT_LT(score_rows(0).second, filtered_bytes);
 }
 
 // 120 layers of four neurons that are always active: a chain, and one connection from layer 3 to
