@@ -75,6 +75,8 @@ One more machine made the cluster much slower.
 | Rule | Outcome |
 |---|---|
 | Any layer cut that fits the servers | Four servers that hold 2 x 2 could become 3 partitions, two of them without a spare, to save three requests |
-| Up to half of the groups may lose one replica (chosen) | 136 servers give 70 partitions, four of them without a spare. `init` says so, and names the 140 servers that cure it |
+| Up to half of the groups may lose one replica | Built first. 136 servers gave 70 partitions, four of them without a spare, which is a high price for 3% of memory |
+| Before that, the cut may lower the memory slack from 30% to 25% (chosen) | 136 servers give 68 partitions by layer, with two replicas each |
 
-`--replicas 2` on 136 servers still allows only 68 partitions, and `init` then warns of the 204 requests.
+A replica is still traded where the limit of 4.1 billion parameters binds: 80 servers of 64 GB give 41 partitions, two of them without a
+spare. `init` says so, and names the 82 servers that cure it. `--replicas 2` keeps the spares, and `init` then warns of the 120 requests.

@@ -17,6 +17,9 @@ constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 
 // For old versions, buffers, uneven slices and the operating system.
 constexpr double kSlackFactor = 1.3;
+// A layer cut is less even than a slice of every layer, and may lower the slack to this. It still
+// covers the memory budget of a step, which is a quarter of the partition.
+constexpr double kLayerCutSlackFactor = 1.25;
 // Every replica applies all changes of its partition, so larger groups add little training
 // capacity.
 constexpr uint32_t kMaxMeanReplicaCount = 24;
@@ -33,20 +36,36 @@ Status CheckPartitionCount(ModelSize model, uint32_t partition_count) {
 
 // Returns `server_count` if the model needs more.
 uint32_t ChoosePartitionCount(const ModelProfile& model, uint32_t server_count,
-                              uint64_t max_server_bytes) {
+                              uint64_t server_bytes) {
   const ModelSize size = model.GetTotalSize();
+  const uint64_t max_server_bytes = server_bytes / kSlackFactor;
   uint32_t min_count = (server_count - 1) / kMaxMeanReplicaCount + 1;
   while (min_count < server_count && !FitsServer(size / min_count, size, max_server_bytes)) {
     ++min_count;
   }
-  // A layer cut is less even, and may take more partitions. A slice of every layer multiplies the
-  // requests of a pass by its stages, so up to half of the groups may lose a replica to avoid that.
+  // A slice of every layer multiplies the requests of a pass by its stages. To avoid that, a layer
+  // cut takes more partitions, then some slack, and last a replica of up to half of the groups.
   const uint32_t replica_count = std::min(kPreferredMinReplicaCount, server_count / min_count);
-  const uint32_t max_count = std::min(server_count, 2 * server_count / (2 * replica_count - 1));
+  const uint32_t max_count = server_count / replica_count;
   for (uint32_t count = min_count; count <= max_count; ++count) {
     if (FindLayerCut(model, count, max_server_bytes)) return count;
   }
+  const uint32_t max_uneven_count =
+      std::min(server_count, 2 * server_count / (2 * replica_count - 1));
+  for (uint32_t count = max_count; count <= max_uneven_count; ++count) {
+    if (FindLayerCut(model, count, server_bytes / kLayerCutSlackFactor)) return count;
+  }
   return min_count;
+}
+
+double ChooseSlackFactor(const ModelProfile& model, uint32_t partition_count,
+                         uint64_t server_bytes) {
+  const ModelSize size = model.GetTotalSize();
+  const bool needs_slack =
+      FitsServer(size / partition_count, size, server_bytes / kSlackFactor) &&
+      !FindLayerCut(model, partition_count, server_bytes / kSlackFactor) &&
+      FindLayerCut(model, partition_count, server_bytes / kLayerCutSlackFactor);
+  return needs_slack ? kLayerCutSlackFactor : kSlackFactor;
 }
 
 // Gives each server beyond `min_count` for each partition to the one whose replicas are busiest,
@@ -99,14 +118,13 @@ StatusOr<Placement> PlanPartitions(const ModelProfile& model, uint32_t partition
 
 StatusOr<Placement> PlanCluster(const ModelProfile& model, uint32_t server_count,
                                 uint64_t server_bytes, LayoutRequest request) {
-  const uint64_t max_server_bytes = server_bytes / kSlackFactor;
   uint32_t partition_count = 0;
   if (request.partition_count) {
     partition_count = *request.partition_count;
   } else if (request.replica_count) {
     partition_count = std::max(1U, server_count / *request.replica_count);
   } else {
-    partition_count = ChoosePartitionCount(model, server_count, max_server_bytes);
+    partition_count = ChoosePartitionCount(model, server_count, server_bytes);
   }
   const uint32_t min_replica_count = request.replica_count.value_or(
       std::clamp(server_count / partition_count, 1U, kPreferredMinReplicaCount));
@@ -114,9 +132,11 @@ StatusOr<Placement> PlanCluster(const ModelProfile& model, uint32_t server_count
     return MakeError(kInvalid, "{} partitions times {} replicas need more than the {} servers",
                      partition_count, min_replica_count, server_count);
   }
-  ASSIGN_OR_RETURN(Placement placement, PlanPartitions(model, partition_count, max_server_bytes));
+  const double slack_factor = ChooseSlackFactor(model, partition_count, server_bytes);
+  ASSIGN_OR_RETURN(Placement placement,
+                   PlanPartitions(model, partition_count, server_bytes / slack_factor));
   // An explicit choice may use up the slack.
-  const double factor = request.partition_count || request.replica_count ? 1 : kSlackFactor;
+  const double factor = request.partition_count || request.replica_count ? 1 : slack_factor;
   const uint64_t needed_bytes = factor * EstimateLargestServerBytes(model, placement.assignment);
   if (needed_bytes > server_bytes) {
     return MakeError(kInvalid,

@@ -114,18 +114,24 @@ TEST(PlannerTest, AnyModelGetsAValidPlacementThatFitsAndUsesEveryServer) {
     if (!placement.ok()) continue;
     ASSERT_TRUE(placement->assignment.Validate(profile.layers.size()).ok());
     EXPECT_EQ(placement->CountServers(), server_count);
-    // A layer cut may cost half of the groups one replica.
+    // Only a layer cut that fits in no other way may cost slack, or half of the groups one replica.
+    const uint32_t partition_count = placement->partition_count();
+    const bool needs_slack = !FindLayerCut(profile, partition_count, server_bytes / 1.3) &&
+                             FindLayerCut(profile, partition_count, server_bytes / 1.25);
+    const double slack = needs_slack ? 1.25 : 1.3;
     for (const uint32_t replica_count : {2, 3}) {
       if (!fits_evenly(server_count / replica_count)) continue;
       const std::vector<uint32_t>& counts = placement->replica_counts;
       EXPECT_GE(std::ranges::min(counts), replica_count - 1);
       const size_t reduced_count = std::ranges::count(counts, replica_count - 1);
       EXPECT_LE(2 * reduced_count, counts.size());
-      EXPECT_TRUE(reduced_count == 0 || FindLayerCut(profile, counts.size(), server_bytes / 1.3));
+      if (reduced_count == 0) continue;
+      EXPECT_EQ(placement->assignment, FindLayerCut(profile, counts.size(), server_bytes / slack));
+      EXPECT_FALSE(FindLayerCut(profile, counts.size() - 1, server_bytes / 1.25));
     }
     for (const ModelSize partition : ListPartitionSizes(profile, placement->assignment)) {
       EXPECT_GT(partition.neuron_count, 0);
-      EXPECT_TRUE(FitsServer(partition, size, server_bytes / 1.3));
+      EXPECT_TRUE(FitsServer(partition, size, server_bytes / slack));
     }
   }
 }
@@ -157,14 +163,19 @@ TEST_F(SizingTest, ClusterTakesTheFewestPartitionsThatMemoryHolds) {
             "133 x 3");
 }
 
-TEST_F(SizingTest, LayerCutIsKeptAtEveryServerCountThatHoldsIt) {
-  const uint32_t min_count = PlanCluster(full_, 999, 32 * kGigabyte, {}).value().partition_count();
-  for (uint32_t server_count = min_count; server_count <= 4 * min_count; ++server_count) {
+TEST_F(SizingTest, LayerCutUsesMemorySlackBeforeItCostsAReplica) {
+  for (const uint32_t server_count : {68, 69, 70, 135, 136, 139, 140, 203, 204, 209, 210}) {
     const Placement placement = PlanCluster(full_, server_count, 32 * kGigabyte, {}).value();
-    ASSERT_EQ(CountPassRequests(full_, placement.assignment), min_count) << server_count;
-    EXPECT_EQ(std::ranges::count(placement.replica_counts, 1U),
-              2 * min_count - std::min(server_count, 2 * min_count));
+    ASSERT_LE(CountPassRequests(full_, placement.assignment), 70) << server_count;
+    EXPECT_GE(std::ranges::min(placement.replica_counts), server_count / 68) << server_count;
   }
+}
+
+// Here the parameters of one partition are the limit, and they have no slack.
+TEST_F(SizingTest, LayerCutCostsAReplicaIfNothingElseFits) {
+  EXPECT_EQ(DescribeLayout(PlanCluster(full_, 80, 64 * kGigabyte, {})), "41 x 1-2");
+  EXPECT_EQ(DescribeLayout(PlanCluster(full_, 82, 64 * kGigabyte, {})), "41 x 2");
+  EXPECT_EQ(DescribeLayout(PlanCluster(full_, 120, 64 * kGigabyte, {})), "41 x 2-3");
 }
 
 TEST_F(SizingTest, GatewayCountFollowsTheLoadTheRequestsAndTheCores) {
