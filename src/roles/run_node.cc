@@ -162,7 +162,8 @@ Status RunLoop(const NodeContext& context, runtime::Node& node,
 
 // Steps follow each other without a pause, so trainers fill the run queues of a host that they
 // share. A scorer or gateway then gets about five times a trainer's CPU share, much as live
-// scoring does within one server (journal/score-tail.md). Threads that start later inherit the nice value.
+// scoring does within one server (journal/score-tail.md). Threads that start later inherit the nice
+// value.
 void LowerTrainerPriority(const NodeContext& context) {
   constexpr int kNiceIncrement = 7;
   const dataflow::RoleAssignment roles(context.loop.topology(), context.loop.tuning());
