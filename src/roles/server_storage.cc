@@ -33,7 +33,7 @@ void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kDeltaRequest:
       return state_source_.HandleDeltaRequest(sender, message.delta_request());
     case wire::Envelope::kDeltaReply:
-      return synchronizer_.HandleDeltaReply(*message.mutable_delta_reply());
+      return synchronizer_.HandleDeltaReply(sender, *message.mutable_delta_reply());
     case wire::Envelope::kStateTransferRequest: {
       const wire::StateTransferRequest& request = message.state_transfer_request();
       return request.reads_checkpoint()

@@ -12,10 +12,7 @@ constexpr uint64_t kWindowBytes = 8 << 20;
 
 DeltaFetcher::DeltaFetcher(runtime::Environment& environment, Replica& replica,
                            std::function<void()> report_progress)
-    : environment_(environment),
-      replica_(replica),
-      report_progress_(std::move(report_progress)),
-      source_rotation_(environment.DrawRandomBits()) {}
+    : environment_(environment), replica_(replica), report_progress_(std::move(report_progress)) {}
 
 void DeltaFetcher::HandlePlan(const wire::SyncPlan& plan) {
   plan_ = plan;
@@ -42,27 +39,36 @@ TimePoint DeltaFetcher::Advance(bool needs_steps) {
     reply_deadline_ = kDistantPast;
     is_following_ = false;
     local_end_version_ = Version();
-    ++source_rotation_;
+    if (requested_source_ != environment_.self()) sources_.HandleTimeout(requested_source_);
   }
   if (!needs_steps || has_failed_ || plan_.sources().empty()) return kDistantFuture;
   const wire::StateId* after = FindRequestedState();
   if (after == nullptr) return kDistantFuture;
+  if (Version(after->version()) != refused_version_) sources_.ForgetRefusals();
+  const std::optional<NodeId> source = Version(after->version()) < local_end_version_
+                                           ? environment_.self()
+                                           : sources_.ChooseSource(plan_);
+  if (!source) {
+    if (now < sources_.GetDeadline()) return sources_.GetDeadline();
+    Fail();
+    return now;
+  }
+  requested_source_ = *source;
   wire::Envelope message;
   *message.mutable_delta_request()->mutable_after() = *after;
-  const NodeId peer(plan_.sources(static_cast<int>(source_rotation_ % plan_.sources_size())));
-  environment_.Send(Version(after->version()) < local_end_version_ ? environment_.self() : peer,
-                    message);
+  environment_.Send(*source, message);
   // Outside the view, the source may have to wait for the next step.
   const runtime::Tuning& tuning = environment_.tuning();
   reply_deadline_ = now + (plan_.is_in_view() ? tuning.pause_timeout : tuning.GetReplyTimeout());
   return reply_deadline_;
 }
 
-void DeltaFetcher::HandleReply(wire::DeltaReply& reply) {
+void DeltaFetcher::HandleReply(NodeId source, wire::DeltaReply& reply) {
   if (has_failed_ ||
       (!steps_.empty() && (!steps_.back().has_state() || reply.after() != steps_.back().state()))) {
     return;
   }
+  replying_source_ = source;
   auto later_steps = std::move(*reply.mutable_later_steps());
   reply.clear_later_steps();
   if (IsReplyOverdue()) {
@@ -98,7 +104,6 @@ void DeltaFetcher::StageNextStep() {
       if (step.is_newest() && !is_following_) report_progress_();
       is_following_ = step.is_newest();
     }
-    refusal_count_ = 0;
     return PopStep();
   }
   const ReplicaState& base = *replica_.newest();
@@ -114,15 +119,14 @@ void DeltaFetcher::StageNextStep() {
   replica_.StartCommit(CommittedStateId(step.state()));
 }
 
-// Another log may reach further back, but none serves the initial state.
 void DeltaFetcher::HandleRefusal() {
   DiscardSteps();
   is_following_ = false;
-  if (replica_.newest()->version() < std::exchange(local_end_version_, Version())) return;
-  ++source_rotation_;
-  if (++refusal_count_ >= plan_.sources_size() || runtime::IsInitialState(replica_.newest()->id)) {
-    Fail();
-  }
+  local_end_version_ = Version();
+  if (runtime::IsInitialState(replica_.newest()->id)) return Fail();  // No log serves that state.
+  if (replying_source_ == environment_.self()) return;
+  refused_version_ = replica_.newest()->version();
+  sources_.HandleRefusal(replying_source_);
 }
 
 void DeltaFetcher::Fail() {
@@ -144,7 +148,7 @@ void DeltaFetcher::DiscardSteps() {
 void DeltaFetcher::Reset(Version local_end_version) {
   DiscardSteps();
   local_end_version_ = local_end_version;
-  refusal_count_ = 0;
+  sources_.ForgetRefusals();
   reply_deadline_ = kDistantPast;
   has_failed_ = is_following_ = false;
 }

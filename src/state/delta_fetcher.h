@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "state/delta_sources.h"
 #include "state/replica.h"
 
 namespace neurocut::state {
@@ -24,7 +25,7 @@ class DeltaFetcher {
   bool IsFollowing() const { return is_following_ && !IsReplyOverdue(); }
 
   void HandlePlan(const wire::SyncPlan& plan);
-  void HandleReply(wire::DeltaReply& reply);
+  void HandleReply(NodeId source, wire::DeltaReply& reply);
   // Sends a request only if `needs_steps`. Returns when to call it again.
   TimePoint Advance(bool needs_steps);
   // Applies a part of a committed step. Returns false if there was none.
@@ -50,8 +51,10 @@ class DeltaFetcher {
   std::deque<wire::DeltaReply> steps_;  // Consecutive. Only the last may be a refusal.
   uint64_t step_bytes_ = 0;             // Their encoded size.
   Version local_end_version_;
-  uint64_t source_rotation_;
-  int refusal_count_ = 0;                    // Of peers, since the last step.
+  DeltaSources sources_{environment_};
+  Version refused_version_;                  // The state that the refusals in sources_ are for.
+  NodeId requested_source_;                  // Of the last request.
+  NodeId replying_source_;                   // Of the last element of steps_.
   TimePoint reply_deadline_ = kDistantPast;  // kDistantPast unless a request is outstanding.
   bool has_failed_ = false;
   bool is_following_ = false;

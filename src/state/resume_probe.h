@@ -2,6 +2,7 @@
 
 #include "runtime/environment.h"
 #include "runtime/identifiers.h"
+#include "state/delta_sources.h"
 
 namespace neurocut::state {
 
@@ -23,7 +24,7 @@ class ResumeProbe {
   // When to call Advance again, while the result is pending.
   TimePoint deadline() const { return deadline_; }
 
-  void HandleReply(const wire::DeltaReply& reply);
+  void HandleReply(NodeId source, const wire::DeltaReply& reply);
   // Asks the sources of `desired_state` in turn.
   Result Advance(const wire::DesiredState& desired_state);
 
@@ -31,7 +32,8 @@ class ResumeProbe {
   runtime::Environment& environment_;
   const wire::StateId checkpoint_;
   const wire::StateId last_state_;
-  int request_count_ = 0;
+  DeltaSources sources_{environment_};
+  std::optional<NodeId> requested_source_;  // While a request is outstanding.
   TimePoint deadline_ = kDistantPast;
   bool is_confirmed_ = false;
 };

@@ -209,10 +209,10 @@ void Synchronizer::StartLoading() {
       });
 }
 
-void Synchronizer::HandleDeltaReply(wire::DeltaReply& reply) {
+void Synchronizer::HandleDeltaReply(NodeId source, wire::DeltaReply& reply) {
   if (!replica_.is_open() || transfer_) return;
-  if (probe_) probe_->HandleReply(reply);
-  fetcher_.HandleReply(reply);
+  if (probe_) probe_->HandleReply(source, reply);
+  fetcher_.HandleReply(source, reply);
 }
 
 bool Synchronizer::ComputeSlice() {

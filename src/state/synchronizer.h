@@ -39,7 +39,7 @@ class Synchronizer {
   void ObserveCommittedVersion(Version version);
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
-  void HandleDeltaReply(wire::DeltaReply& reply);
+  void HandleDeltaReply(NodeId source, wire::DeltaReply& reply);
   void HandleStateTransferReply(const wire::StateTransferReply& reply);
   TimePoint Advance();
   // Applies a part of a committed step. Returns false if there was none.

@@ -107,8 +107,12 @@ TEST(DeltaLogTest, ServerThatWasPausedForAMinuteCopiesOnlyDeltas) {
 
 TEST(DeltaLogTest, RestartedServerLoadsItsCheckpointAndLogAndExtendsItsChain) {
   RunScenario(MakeOptions(), [](Simulation& run) {
-    RunPastCheckpoint(run);
-    const CopyCounter counter(run);
+    // A chain that has just started is far from its limits.
+    CopyCounter counter(run);
+    std::vector<bool>& files = counter.has_parent_by_file;
+    ASSERT_TRUE(run.scheduler.RunUntil([&] { return !files.empty() && !files.back(); }, 70s));
+    run.scheduler.RunFor(1500ms);
+    files.clear();
     run.cluster.Kill(kServer, Crash::kProcess, 20s);
     const SimulatedDisk::Image log_files = CopyLogFiles(run, kServer);
     ExpectReturn(run, 20s);
@@ -117,8 +121,7 @@ TEST(DeltaLogTest, RestartedServerLoadsItsCheckpointAndLogAndExtendsItsChain) {
     EXPECT_GT(counter.local_step_count, 0);
     run.ExpectHealth();
     EXPECT_TRUE(std::ranges::includes(CopyLogFiles(run, kServer), log_files));
-    ASSERT_FALSE(counter.has_parent_by_file.empty());
-    EXPECT_TRUE(counter.has_parent_by_file.front());
+    EXPECT_TRUE(!files.empty() && files.front());
     // The recovery reads the extended chain.
     for (const NodeId peer : kPeers) run.cluster.Kill(peer, Crash::kPower, 10s);
     run.cluster.Kill(kServer, Crash::kProcess, 100ms);
@@ -161,6 +164,29 @@ TEST(DeltaLogTest, AnyIntactLogSufficesAndATransferReplacesDamagedOnes) {
       EXPECT_EQ(counter.transfer_count, damaged_peers.size() - 1);
     });
   }
+}
+
+// Just after an absence, a peer may still report its link to the server as silent.
+TEST(DeltaLogTest, RefusalByTheOnlyListedSourceDoesNotCauseATransferAtOnce) {
+  RunOnce(MakeOptions(), [](Simulation& run) {
+    const CopyCounter counter(run);
+    run.cluster.Pause(kServer, 6s);
+    const TimePoint listing_time = run.scheduler.now() + 6200ms;
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      if (receiver == kServer && message.has_desired_state() &&
+          run.scheduler.now() < listing_time) {
+        wire::SyncPlan& plan = *message.mutable_desired_state()->mutable_sync();
+        plan.clear_sources();
+        plan.add_sources(kPeers[0].value());
+      }
+      return true;
+    });
+    run.scheduler.RunFor(5s);
+    DamageLog(run, kPeers[0]);
+    ExpectReturn(run, 1s);
+    run.cluster.set_interceptor(nullptr);
+    EXPECT_EQ(counter.transfer_count, 0);
+  });
 }
 
 TEST(DeltaLogTest, AbsenceBeyondTheLimitTakesATransfer) {
