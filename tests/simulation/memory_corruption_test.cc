@@ -374,7 +374,7 @@ class WithdrawnSnapshotTest : public testing::TestWithParam<bool> {};
 
 TEST_P(WithdrawnSnapshotTest, IsRestoredAfterARestartOnlyIfItIsIntact) {
   const bool is_file_corrupt = GetParam();
-  UncheckedRun run(1, MakeSmallDenseModel(1),
+  UncheckedRun run(GetFirstSeed(), MakeSmallDenseModel(1),
                    {.partition_count = 1, .replica_count = 1, .checkpoint_interval = 1h});
   run.scheduler.RunFor(3s);
   run.TrainBatches(10);
@@ -386,10 +386,15 @@ TEST_P(WithdrawnSnapshotTest, IsRestoredAfterARestartOnlyIfItIsIntact) {
   });
   CreateSnapshot(run);
   ASSERT_TRUE(run.scheduler.RunUntil([&] { return has_scanned; }, 5s));
-  // Otherwise the replay writes the snapshot again.
-  run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
-    if (message.has_desired_state())
-      message.mutable_desired_state()->mutable_storage()->clear_recent_snapshots();
+  bool hides_second_snapshot = true;
+  run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+    if (!message.has_desired_state()) return true;
+    wire::DesiredState& desired_state = *message.mutable_desired_state();
+    // Otherwise the replay writes the snapshot again.
+    desired_state.mutable_storage()->clear_recent_snapshots();
+    // A server scans as soon as it hears of a snapshot, which may be before the next batch.
+    auto& versions = *desired_state.mutable_retention()->mutable_snapshot_versions();
+    if (hides_second_snapshot && versions.size() > 1) versions.Truncate(1);
     return true;
   });
   run.TrainBatches(1);
@@ -398,6 +403,7 @@ TEST_P(WithdrawnSnapshotTest, IsRestoredAfterARestartOnlyIfItIsIntact) {
   const uint64_t version = CreateSnapshot(run);
   run.TrainBatches(1);  // Otherwise the recovered server writes the snapshot again.
   ASSERT_EQ(run.log.CountLines(kDetectionMessage), 0);
+  hides_second_snapshot = false;
   run.WaitForLine(kDetectionMessage);
   run.TrainBatches(10);
   run.cluster.Kill(NodeId(0), Crash::kProcess, 100ms);
