@@ -48,8 +48,10 @@ struct ActivationList {
   // Calls visit(row, activation index) for each occurrence.
   template <typename Visitor>
   void VisitOccurrences(Visitor visit) const {
-    for (size_t index = 0; const uint32_t occurrence : occurrences) {
-      visit(occurrence >> 1, index);
+    size_t index = 0;
+#pragma GCC unroll 4
+    for (const size_t occurrence : occurrences) {
+      visit(static_cast<uint32_t>(occurrence >> 1), index);
       index += occurrence & 1;
     }
   }

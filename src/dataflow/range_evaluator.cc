@@ -236,6 +236,8 @@ int64_t RangeEvaluator::ReturnList() {
       for (const size_t end = std::min(next_position_, neurons.offsets[row + 1]); position < end;
            ++position) {
         const ActiveNeuron& neuron = neurons.items[position];
+        // The line arrives during the sort.
+        if (word_count > 0) PrefetchLine(&destinations[neuron.index - first_index]);
         appender.AppendIf(!is_stopped && std::islessgreater(neuron.activation, 0.0F), neuron.id,
                           std::bit_cast<uint32_t>(neuron.activation), row_begin_ + row, position);
       }
@@ -251,25 +253,17 @@ int64_t RangeEvaluator::ReturnList() {
   returned.list.VisitOccurrences([&, record = records.data()](uint32_t, size_t index) mutable {
     distinct_neurons[index] = &neurons.items[record++->tag];
   });
-  if (word_count > 0) {
-    const auto get_mask = [&](size_t index) -> const uint64_t& {
-      return destinations[distinct_neurons[index]->index - first_index];
-    };
-    uint32_t syndromes = 0;
-    engine::VisitWithPrefetch(
-        distinct_neurons.size(), [&](size_t index) { PrefetchLine(&get_mask(index)); },
-        [&](size_t index) {
-          syndromes |= engine::CheckedArray<uint64_t>::ComputeSyndrome(get_mask(index));
-        });
-    if (!store.RecordCheck(syndromes == 0)) return time;
-  }
+  uint32_t syndromes = 0;
   for (uint32_t word = 0; word < word_count; ++word) {
     Appender masks(returned.destinations[word], distinct_neurons.size());
     for (const ActiveNeuron* neuron : distinct_neurons) {
-      const uint64_t mask = destinations[neuron->index - first_index] & route.destinations;
-      masks.Append(static_cast<uint32_t>(std::rotr(mask, route.destination_shift) >> 32 * word));
+      const uint64_t& mask = destinations[neuron->index - first_index];
+      if (word == 0) syndromes |= engine::CheckedArray<uint64_t>::ComputeSyndrome(mask);
+      masks.Append(static_cast<uint32_t>(
+          std::rotr(mask & route.destinations, route.destination_shift) >> 32 * word));
     }
   }
+  if (!store.RecordCheck(syndromes == 0)) return time;
   if (route.is_limited_by_router) {
     Appender weights(returned.output_weights, distinct_neurons.size());
     for (const ActiveNeuron* neuron : distinct_neurons) weights.Append(neuron->output_weight);

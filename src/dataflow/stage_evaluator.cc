@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstring>
 #include <numeric>
 #include <ranges>
 #include <utility>
@@ -118,18 +119,30 @@ void StageEvaluator::State::TransposeList(size_t thread_count) {
   }
   ReceivedList& received = lists[next_list++];
   ActivationList list = std::move(received.list);
-  // Each occurrence is overwritten with its position after it has been read.
-  list.VisitOccurrences([cursors = row_cursors.data(), sources = stage.sources.items.data(),
-                         neurons = list.neurons.data(), value_bits = list.value_bits.data(),
-                         positions = list.occurrences.data()](uint32_t row, size_t index) mutable {
+  // One load and one store then copy a source.
+  engine::ScratchArray<uint64_t> activations(list.neurons.size());
+  std::transform(list.neurons.begin(), list.neurons.end(), list.value_bits.begin(),
+                 activations.begin(), [](model::NeuronId neuron, uint32_t value_bits) {
+                   return uint64_t{value_bits} << 32 | neuron;
+                 });
+  const auto append_source = [cursors = row_cursors.data(), sources = stage.sources.items.data(),
+                              bits = activations.data()](uint32_t row, size_t index) {
     const uint32_t position = cursors[row]++;
-    sources[position] = {neurons[index], std::bit_cast<float>(value_bits[index])};
-    *positions++ = position;
-  });
-  time_budget -= std::ssize(list.occurrences) * kTransposingTime;
-  if (stage.header.is_training() && received.layer_index > 0) {
-    received.source_positions = std::move(list.occurrences);
+    std::memcpy(&sources[position], &bits[index], sizeof(engine::Activation));
+    return position;
+  };
+  const bool keeps_positions = stage.header.is_training() && received.layer_index > 0;
+  if (keeps_positions) {
+    // Each occurrence is overwritten with its position after it has been read.
+    list.VisitOccurrences(
+        [=, positions = list.occurrences.data()](uint32_t row, size_t index) mutable {
+          *positions++ = append_source(row, index);
+        });
+  } else {
+    list.VisitOccurrences(append_source);
   }
+  time_budget -= std::ssize(list.occurrences) * kTransposingTime;
+  if (keeps_positions) received.source_positions = std::move(list.occurrences);
 }
 
 void StageEvaluator::State::CreateRanges(size_t thread_count) {

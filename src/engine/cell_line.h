@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <utility>
 
 #include "engine/checksum.h"
 
@@ -36,19 +37,25 @@ struct alignas(kCacheLineBytes) CellLine {
   }
   void SetChecksum(LineIndex index) { AddToSyndrome(ComputeSyndrome(index)); }
 
-  // Keeps the syndrome, so that an earlier memory error stays detectable.
-  [[gnu::always_inline]] void SetValue(size_t offset, float value) {
-    const uint64_t flipped_bits =
-        uint64_t{std::bit_cast<uint32_t>(values[offset]) ^ std::bit_cast<uint32_t>(value)}
-        << offset % 2 * 32;
-    values[offset] = value;
-    // The CRC of a line that has only `flipped_bits`. Leading zeros do not change a CRC of 0.
-    uint64_t crc = 0;
-#pragma GCC unroll 4
-    for (size_t word = 0; word < kCellsPerLine / 2; ++word) {
-      crc = ExtendCrc(crc, flipped_bits & -uint64_t{word == offset / 2});
-    }
-    AddToSyndrome(crc);
+  // The bits that have flipped in each value.
+  using ValueFlips = std::array<uint32_t, kCellsPerLine>;
+
+  // Call it after writing values. It restores the previous syndrome, so that an earlier memory
+  // error stays detectable.
+  [[gnu::always_inline]] void UpdateChecksum(const ValueFlips& flips) {
+    // The keys are unchanged, and leading zeros do not change a CRC of 0.
+    AddToSyndrome(ComputeCrc<sizeof(flips) / sizeof(uint64_t)>(flips.data(), /*seed=*/0));
+  }
+  // Returns the flipped bits.
+  [[gnu::always_inline]] uint32_t WriteValue(size_t offset, float value) {
+    return std::bit_cast<uint32_t>(std::exchange(values[offset], value)) ^
+           std::bit_cast<uint32_t>(value);
+  }
+  // Both of these.
+  void SetValue(size_t offset, float value) {
+    ValueFlips flips{};
+    flips[offset] = WriteValue(offset, value);
+    UpdateChecksum(flips);
   }
 
   // Flips checksum bits so that the bits of `change` flip in the syndrome.

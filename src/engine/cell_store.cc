@@ -5,6 +5,7 @@
 #include <limits>
 #include <memory>
 #include <ranges>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/destination_bit.h"
@@ -122,6 +123,10 @@ void LoadNeurons(const model::NetworkSlice& slice, ThreadPool& threads, CellStor
     for (const model::NeuronId id : inputs) bitmap.Append(id - store.first_input);
     store.inputs = bitmap.CopyWords(bitmap.word_count());
   }
+  const std::span hidden_ids = ids.subspan(store.first_hidden_neuron());
+  store.hidden_ids.Grow(hidden_ids.size());
+  std::ranges::copy(hidden_ids, store.hidden_ids.data());
+  store.hidden_ids.Append(model::kMaxNeuronCount);
   store.AppendCells(ids.size() * kNeuronFieldCount);
   VisitRanges(ids.size(), threads, [&](size_t begin, size_t end) {
     for (LocalIndex neuron = begin; neuron < end; ++neuron) {
@@ -254,6 +259,34 @@ void CellStore::ComputeChecksums(ThreadPool& threads) {
   });
 }
 
+void CellStore::SetValues(std::span<const Change> changes) {
+  constexpr size_t kBatchSize = 128;
+  CellLine* const first_line = lines.data();
+  // One element for each run of changes in the same line.
+  std::array<CellLine*, kBatchSize> run_lines;
+  std::array<CellLine::ValueFlips, kBatchSize> run_flips{};
+  for (size_t first = 0; first < changes.size(); first += kBatchSize) {
+    const std::span batch = changes.subspan(first, std::min(kBatchSize, changes.size() - first));
+    size_t last_run = 0;
+    CellLine* previous_line = first_line + batch.front().index / kCellsPerLine;
+    VisitWithPrefetch(
+        batch.size(),
+        [&](size_t position) { PrefetchLine(first_line + batch[position].index / kCellsPerLine); },
+        [&](size_t position) {
+          const auto [index, value] = batch[position];
+          CellLine* const line = first_line + index / kCellsPerLine;
+          last_run += static_cast<size_t>(line != std::exchange(previous_line, line));
+          run_lines[last_run] = line;
+          run_flips[last_run][index % kCellsPerLine] ^=
+              line->WriteValue(index % kCellsPerLine, value);
+        });
+    for (size_t run = 0; run <= last_run; ++run) {
+      run_lines[run]->UpdateChecksum(run_flips[run]);
+      run_flips[run] = {};
+    }
+  }
+}
+
 ParameterIndex CellStore::FindLowerBound(ParameterIndex begin, ParameterIndex end,
                                          LocalIndex target) const {
   const auto indices = std::views::iota(begin, end);
@@ -296,6 +329,7 @@ std::vector<std::string_view> CellStore::ListIndexBlocks() const {
   std::ranges::for_each(sources.ListArrays(), add_array);
   std::ranges::for_each(layers.ListArrays(), add_array);
   add_array(inputs.bytes());
+  add_array(ViewBytes(hidden_ids.span()));
   add_array(ViewBytes(layer_offsets));
   add_array(destinations.bytes());
   add_array(input_destinations.bytes());
@@ -305,7 +339,7 @@ std::vector<std::string_view> CellStore::ListIndexBlocks() const {
 
 uint64_t CellStore::GetMemoryBytes() const {
   return lines.size_bytes() + sources.size_bytes() + layers.size_bytes() + inputs.size_bytes() +
-         destinations.size_bytes() + input_destinations.size_bytes();
+         hidden_ids.size_bytes() + destinations.size_bytes() + input_destinations.size_bytes();
 }
 
 }  // namespace neurocut::engine

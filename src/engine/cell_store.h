@@ -59,7 +59,7 @@ inline bool IsBroadcastLayer(const model::ModelSettings& settings, uint32_t laye
 
 // The stored key of a connection is its target's rank among the partition's hidden neurons. That of
 // a bias is the low bits of the neuron's id, that of an output weight the other bits, and that of a
-// square sum 0. Only the values change after loading, and only through SetValue.
+// square sum 0. Only the values change after loading, and only through SetValue and SetValues.
 struct CellStore {
   static constexpr size_t kMaxHiddenNeuronCount = size_t{1} << CellLine::kKeyBits;
 
@@ -132,6 +132,8 @@ struct CellStore {
   void SetValue(ParameterIndex index, float value) {
     lines[index / kCellsPerLine].SetValue(index % kCellsPerLine, value);
   }
+  // The same for each of `changes`. It is faster, most of all if they ascend by index.
+  void SetValues(std::span<const Change> changes);
 
   // Whether a reader has found a memory error. Results that were incomplete at that time are then
   // invalid. It never becomes false again. These three are thread-safe.
@@ -224,6 +226,9 @@ struct CellStore {
   // The input neurons of this partition, as id - first_input. The rank is the LocalIndex.
   CheckedArray<RankBitmap::Word> inputs;
   model::NeuronId first_input = 0;
+  // The id of each connection key, and then kMaxNeuronCount. Only digests read it: they look up
+  // every target, and this array is a sixth the size of the neurons' cells.
+  HugePageArray<model::NeuronId> hidden_ids;
   // Layer l has the local indices [layer_offsets[l], layer_offsets[l + 1]).
   std::vector<LocalIndex> layer_offsets;
   // NetworkSlice::GetDestinations of the broadcast layers, from local index layer_offsets[1] on. It

@@ -13,8 +13,8 @@
 
 namespace neurocut::engine {
 
-// A step of CRC-32C without its inversions, so that the result is linear in both arguments. `crc`
-// and the result are below 2^32.
+// A step of CRC-32C without its inversions, so that the result is linear in both arguments. Only
+// the low half of `crc` counts, and the result is below 2^32.
 [[gnu::always_inline]] inline uint64_t ExtendCrc(uint64_t crc, uint64_t word) {
 #ifdef __x86_64__
   // The intrinsic could be inlined only into code that is compiled for SSE 4.2.
@@ -29,7 +29,7 @@ namespace neurocut::engine {
 
 // ExtendCrc for the first kWordCount words at `data`.
 template <size_t kWordCount>
-[[gnu::always_inline]] inline uint32_t ComputeCrc(const void* data, uint32_t seed) {
+[[gnu::always_inline]] inline uint32_t ComputeCrc(const void* data, uint64_t seed) {
   uint64_t crc = seed;
 #pragma GCC unroll 8
   for (size_t index = 0; index < kWordCount; ++index) {
@@ -43,7 +43,7 @@ template <size_t kWordCount>
 // A line has 32 checksum bits that make this 0. It is not 0 after any error of up to five bits or
 // within 32 adjacent bits, nor for a line of another `seed`, nor for a zeroed line unless `seed` is
 // 0. About one in 2^31 other errors is missed.
-[[gnu::always_inline]] inline uint32_t ComputeLineSyndrome(const void* line, uint32_t seed) {
+[[gnu::always_inline]] inline uint32_t ComputeLineSyndrome(const void* line, uint64_t seed) {
   return ComputeCrc<kCacheLineBytes / sizeof(uint64_t)>(line, seed);
 }
 

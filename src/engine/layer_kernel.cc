@@ -275,7 +275,7 @@ class GroupEvaluator {
     return ReadNeuronCells<kBiasField, kOutputWeightField>(
         candidates, &Candidate::neuron, [&](auto get_cell) {
           // These copies cannot be aliased by the loop's stores.
-          const float cap = partition_.settings().activation_cap;
+          const auto cap_bits = std::bit_cast<uint32_t>(partition_.settings().activation_cap);
           const float threshold = threshold_;
           size_t* const row_ends = &output_.neurons.offsets[first_output_row_ + 1];
           size_t count = output_.neurons.items.size();
@@ -286,11 +286,14 @@ class GroupEvaluator {
             const auto [bias_key, bias] = get_cell(neuron, kBiasField);
             const auto [weight_key, output_weight] = get_cell(neuron, kOutputWeightField);
             const model::NeuronId id = CellStore::JoinNeuronId(bias_key, weight_key);
-            const float activation = model::ComputeActivation(sum, bias, threshold, cap);
-            new (neurons + count) ActiveNeuron{id, neuron, activation, output_weight};
-            // Floats of at least +0 have the order of their bits.
-            const auto bits = std::bit_cast<uint32_t>(activation);
-            const bool is_linear = bits - 1 < std::bit_cast<uint32_t>(cap) - 1;
+            // Floats of at least +0 have the order of their bits. A comparison of floats with the
+            // cap would be an unpredictable branch.
+            const auto uncapped_bits = std::bit_cast<uint32_t>(
+                model::ComputeActivation(sum, bias, threshold, model::kMaxActivationCap));
+            const uint32_t bits = SelectValue(uncapped_bits < cap_bits, uncapped_bits, cap_bits);
+            new (neurons + count)
+                ActiveNeuron{id, neuron, std::bit_cast<float>(bits), output_weight};
+            const bool is_linear = bits - 1 < cap_bits - 1;
             positions.Append(SelectValue<uint32_t>(is_linear, count, kNoPosition));
             count += static_cast<size_t>(bits != 0);
             row_ends[row] = count;

@@ -34,19 +34,31 @@ using IndexTag = hn::ScalableTag<LineIndex>;
 constexpr size_t kIndicesPerBatch = 1024;
 
 // Sets positions[i] to 1 more than the rank of line indices[i] in words[i], or to 0 if it is
-// absent.
-HWY_INLINE void ComputeRanks(const LineIndex* indices, const RankBitmap::Word* words,
-                             uint32_t* positions) {
+// absent. Returns each word's two halves combined, which have its parity.
+HWY_INLINE hn::Vec<IndexTag> ComputeRanks(const LineIndex* indices, const RankBitmap::Word* words,
+                                          uint32_t* positions) {
   const IndexTag tag;
   const hn::RebindToSigned<IndexTag> signed_tag;
   hn::Vec<IndexTag> bits;
   hn::Vec<IndexTag> ranks;
   hn::LoadInterleaved2(tag, &words->bits, bits, ranks);
   // Keeps the bits up to that of the line, which becomes the sign.
-  bits =
+  const auto lower_bits =
       hn::Shl(bits, hn::AndNot(hn::LoadU(tag, indices), hn::Set(tag, RankBitmap::kIdsPerWord - 1)));
-  const auto is_saved = hn::BitCast(tag, hn::BroadcastSignBit(hn::BitCast(signed_tag, bits)));
-  hn::StoreU(hn::And(is_saved, hn::Add(ranks, hn::PopulationCount(bits))), tag, positions);
+  const auto is_saved = hn::BitCast(tag, hn::BroadcastSignBit(hn::BitCast(signed_tag, lower_bits)));
+  const auto first_ranks = hn::And(ranks, hn::Set(tag, ~RankBitmap::kParityBit));
+  hn::StoreU(hn::And(is_saved, hn::Add(first_ranks, hn::PopulationCount(lower_bits))), tag,
+             positions);
+  return hn::Xor(bits, ranks);
+}
+
+// The highest bit of each lane is the parity of that lane of `words`.
+HWY_INLINE hn::Vec<IndexTag> ComputeParities(hn::Vec<IndexTag> words) {
+  words = hn::Xor(words, hn::ShiftLeft<1>(words));
+  words = hn::Xor(words, hn::ShiftLeft<2>(words));
+  words = hn::Xor(words, hn::ShiftLeft<4>(words));
+  words = hn::Xor(words, hn::ShiftLeft<8>(words));
+  return hn::Xor(words, hn::ShiftLeft<16>(words));
 }
 
 // Replaces addresses[i] with the copy of line indices[i], if there is one. Returns false on a
@@ -54,37 +66,37 @@ HWY_INLINE void ComputeRanks(const LineIndex* indices, const RankBitmap::Word* w
 bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
                 const CellLine** addresses) {
   constexpr size_t kLaneCount = hn::MaxLanes(IndexTag());
+  const IndexTag index_tag;
   const hn::ScalableTag<uint64_t> tag;
   const hn::Rebind<LineIndex, decltype(tag)> half_tag;
   const RankBitmap::Word* const all_words = old_lines.is_saved().words();
   const auto base = hn::Set(tag, reinterpret_cast<uint64_t>(old_lines.copies()) - sizeof(CellLine));
   HWY_ALIGN RankBitmap::Word words[kIndicesPerBatch];
   HWY_ALIGN uint32_t positions[kIndicesPerBatch];
-  uint32_t parity_errors = 0;
-  for (size_t first = 0; first < indices.size(); first += kIndicesPerBatch) {
-    const size_t count = std::min(kIndicesPerBatch, indices.size() - first);
-#pragma GCC unroll 4
-    for (size_t line = 0; line < count; ++line) {
-      PrefetchLine(&all_words[indices[first + line] / RankBitmap::kIdsPerWord]);
+  auto parities = hn::Zero(index_tag);
+  const size_t vector_end = indices.size() - indices.size() % kLaneCount;
+  for (size_t line = vector_end; line < indices.size(); ++line) {
+    old_lines.is_saved().Prefetch(indices[line]);
+  }
+  for (size_t first = 0; first < vector_end; first += kIndicesPerBatch) {
+    const size_t count = std::min(kIndicesPerBatch, vector_end - first);
+#pragma GCC unroll 8
+    for (size_t line = first; line < first + count; ++line) {
+      PrefetchLine(&all_words[indices[line] / RankBitmap::kIdsPerWord]);
     }
     // A gather is slower on AMD CPUs.
-#pragma GCC unroll 4
-    for (size_t line = 0; line < count; ++line) {
-      words[line] = all_words[indices[first + line] / RankBitmap::kIdsPerWord];
-      parity_errors |= RankBitmap::ComputeParity(words[line]);
-      words[line].rank &= ~RankBitmap::kParityBit;
+    for (size_t line = 0; line < count; line += kLaneCount) {
+#pragma GCC unroll 16
+      for (size_t lane = 0; lane < kLaneCount; ++lane) {
+        words[line + lane] = all_words[indices[first + line + lane] / RankBitmap::kIdsPerWord];
+      }
     }
-    const size_t vector_end = count - count % kLaneCount;
-    for (size_t line = 0; line < vector_end; line += kLaneCount) {
-      ComputeRanks(&indices[first + line], words + line, positions + line);
-    }
-    for (size_t line = first + vector_end; line < first + count; ++line) {
-      const auto [is_member, rank] = old_lines.is_saved().Find(indices[line]);
-      addresses[line] = SelectValue(
-          is_member, old_lines.copies() + (rank & ~RankBitmap::kParityBit), addresses[line]);
+    for (size_t line = 0; line < count; line += kLaneCount) {
+      parities = hn::Or(parities, ComputeParities(ComputeRanks(&indices[first + line], words + line,
+                                                               positions + line)));
     }
 #pragma GCC unroll 2
-    for (size_t line = 0; line < vector_end; line += hn::Lanes(tag)) {
+    for (size_t line = 0; line < count; line += hn::Lanes(tag)) {
       auto* const output = reinterpret_cast<uint64_t*>(addresses + first + line);
       const auto offsets = hn::ShiftLeft<std::countr_zero(sizeof(CellLine))>(
           hn::PromoteTo(tag, hn::LoadU(half_tag, positions + line)));
@@ -93,7 +105,16 @@ bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
                  tag, output);
     }
   }
-  return parity_errors == 0;
+  uint32_t parity_errors = 0;
+  for (size_t line = vector_end; line < indices.size(); ++line) {
+    const RankBitmap::Word word = all_words[indices[line] / RankBitmap::kIdsPerWord];
+    const auto [is_member, rank] = word.Find(indices[line]);
+    parity_errors |= RankBitmap::ComputeParity(word);
+    addresses[line] = SelectValue(is_member, old_lines.copies() + (rank & ~RankBitmap::kParityBit),
+                                  addresses[line]);
+  }
+  return parity_errors == 0 &&
+         hn::AllFalse(index_tag, hn::TestBit(parities, hn::Set(index_tag, 1U << 31)));
 }
 
 }  // namespace neurocut::engine::HWY_NAMESPACE

@@ -204,7 +204,7 @@ Status Partition::RestoreStateChunk(std::string_view bytes) {
   ASSIGN_OR_RETURN(const std::vector<Change> changes, DecodeStateChunk(bytes));
   RETURN_IF_ERROR(store_.ValidateChanges(changes));
   DiscardPreparedVersion();
-  for (const Change& change : changes) store_.SetValue(change.index, change.value);
+  store_.SetValues(changes);
   dirty_cells_.MarkCells(changes);
   bias_bounds_.RecordChanges(changes, store_);
   is_restoring_ = true;

@@ -11,13 +11,15 @@ namespace neurocut::engine {
 [[gnu::always_inline]] inline void VisitWithPrefetch(size_t count, auto prefetch, auto visit) {
   constexpr size_t kRunLength = 16;
   constexpr size_t kDistance = 2 * kRunLength;
-  for (size_t position = 0, prefetched_count = 0; position < count;) {
-    const size_t end = std::min(count, position + kRunLength);
-    const size_t prefetch_end = std::min(count, end + kDistance);
-#pragma GCC unroll 2
-    for (; prefetched_count < prefetch_end; ++prefetched_count) prefetch(prefetched_count);
-    for (; position < end; ++position) visit(position);
+  size_t position = 0;
+  for (size_t first = 0; first < std::min(count, kDistance); ++first) prefetch(first);
+  while (position + kDistance + kRunLength <= count) {
+#pragma GCC unroll 4
+    for (size_t offset = 0; offset < kRunLength; ++offset) prefetch(position + kDistance + offset);
+    for (const size_t end = position + kRunLength; position < end; ++position) visit(position);
   }
+  for (size_t last = position + kDistance; last < count; ++last) prefetch(last);
+  for (; position < count; ++position) visit(position);
 }
 
 }  // namespace neurocut::engine

@@ -42,14 +42,9 @@ void AddRecordHashes(auto read_cell_bits, ParameterIndex first_index,
 }  // namespace
 
 std::vector<model::Digest> ComputeRangeDigests(const CellStore& store, ThreadPool& threads) {
-  // Targets are looked up at random, and this array is a sixth the size of their cells.
-  HugePageArray<model::NeuronId> neuron_ids(store.layer_offsets.back());
-  for (LocalIndex neuron = 0; neuron < neuron_ids.size(); ++neuron) {
-    neuron_ids[neuron] = store.GetNeuronId(neuron);
-  }
   std::vector<model::Digest> digests(store.range_count());
   threads.RunTasks(digests.size(), [&](size_t range_index, size_t) {
-    RangeHasher hasher(store, range_index, neuron_ids.span());
+    RangeHasher hasher(store, range_index);
     std::optional<model::Digest> digest;
     while (!digest) digest = hasher.ComputeSlice({store, {}});
     digests[range_index] = *digest;
@@ -80,10 +75,8 @@ void AddOverwrittenHashes(const ParameterReader& reader, std::span<const CellDif
   }
 }
 
-RangeHasher::RangeHasher(const CellStore& store, size_t range_index,
-                         std::span<const model::NeuronId> neuron_ids)
-    : neuron_ids_(neuron_ids),
-      next_index_(range_index * kCellsPerRange),
+RangeHasher::RangeHasher(const CellStore& store, size_t range_index)
+    : next_index_(range_index * kCellsPerRange),
       end_index_(std::min(store.cell_count(), (range_index + 1) * kCellsPerRange)),
       word_index_(store.IsConnection(next_index_) ? store.range_source_words[range_index] : 0) {
   NEUROCUT_CHECK(range_index < store.range_count());
@@ -92,8 +85,6 @@ RangeHasher::RangeHasher(const CellStore& store, size_t range_index,
 std::optional<model::Digest> RangeHasher::ComputeSlice(const ParameterReader& reader) {
   for (size_t count = 0; count < kBlocksPerSlice && next_index_ < end_index_; ++count) {
     const ParameterIndex end = next_index_ + std::min(kCellsPerBlock, end_index_ - next_index_);
-    // This covers the bits of a line that are in no key or value.
-    digest_ += reader.store().ComputeSyndromes(next_index_, end);
     if (reader.store().IsConnection(next_index_)) {
       HashConnectionBlock(reader, std::min(end, reader.store().connection_count));
     } else {
@@ -134,28 +125,35 @@ std::optional<model::Digest> RangeHasher::ComputeSlice(const ParameterReader& re
 void RangeHasher::HashConnectionBlock(const ParameterReader& reader, ParameterIndex end) {
   const CellStore& store = reader.store();
   FindSources(store.sources, end);
-  cells_.resize(sources_.size());
-  connections_.resize(sources_.size());
-  reader.ReadCells(next_index_, cells_);
-  const LocalIndex neuron_count = store.layer_offsets.back();
-  // The lookups have a loop of their own, so that their cache misses overlap.
-  const auto find_targets = [&](auto get_id) {
-    std::ranges::transform(cells_, connections_.begin(), [=](Cell cell) {
-      return model::Connection{
-          cell.key < neuron_count ? get_id(cell.key) : model::NeuronId{model::kMaxNeuronCount},
-          cell.value};
-    });
-  };
-  if (neuron_ids_.empty()) {
-    find_targets([&](LocalIndex neuron) { return store.GetNeuronId(neuron); });
-  } else {
-    find_targets([ids = neuron_ids_](LocalIndex neuron) { return ids[neuron]; });
-  }
-  digest_ += model::HashConnections(sources_, connections_);
-  next_index_ += cells_.size();
+  if (sources_.empty()) return;
+  const ParameterIndex begin = next_index_;
+  next_index_ += sources_.size();
+  const LineIndex first_line = begin / kCellsPerLine;
+  const size_t line_count = (next_index_ - 1) / kCellsPerLine + 1 - first_line;
+  connections_.resize(line_count * kCellsPerLine);
+  model::Connection* const connections = connections_.data();
+  const CellLine* const lines = store.lines.data() + first_line;
+  const model::NeuronId* const ids = store.hidden_ids.data();
+  const uint32_t max_key = store.hidden_ids.size() - 1;
+  uint32_t syndromes = 0;
+  VisitWithPrefetch(
+      line_count, [&](size_t index) { PrefetchLine(lines + index); },
+      [&](size_t index) {
+        syndromes |= lines[index].ComputeSyndrome(first_line + index);
+#pragma GCC unroll 8
+        for (size_t offset = 0; offset < kCellsPerLine; ++offset) {
+          connections[index * kCellsPerLine + offset] = {
+              ids[std::min(lines[index].GetKey(offset), max_key)], lines[index].values[offset]};
+        }
+      });
+  const std::span block(connections + begin % kCellsPerLine, sources_.size());
+  reader.VisitOldValues(begin, next_index_,
+                        [&](Change change) { block[change.index - begin].weight = change.value; });
+  digest_ += model::HashConnections(sources_, block) + syndromes;
 }
 
 void RangeHasher::HashNeuronBlock(const ParameterReader& reader, ParameterIndex end) {
+  digest_ += reader.store().ComputeSyndromes(next_index_, end);
   cells_.resize(end - next_index_);
   reader.ReadCells(next_index_, cells_);
   for (const Cell cell : cells_) {

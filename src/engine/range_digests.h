@@ -29,13 +29,11 @@ inline model::Digest SumDigests(std::span<const model::Digest> digests) {
 void AddOverwrittenHashes(const ParameterReader& reader, std::span<const CellDifference> records,
                           std::span<uint64_t> range_hashes);
 
-// Computes one range's share of the digest in slices. Any key or value may be corrupt. Not
-// thread-safe.
+// Computes one range's share of the digest in slices. Any key or value may be corrupt, and a
+// line that does not match its checksum changes the result. Not thread-safe.
 class RangeHasher {
  public:
-  // `neuron_ids`, if not empty, has the id of each LocalIndex and must outlive this object.
-  RangeHasher(const CellStore& store, size_t range_index,
-              std::span<const model::NeuronId> neuron_ids = {});
+  RangeHasher(const CellStore& store, size_t range_index);
 
   // Does about 0.2 ms of the work, and returns the result once it is complete. Every `reader` must
   // be of the same version of the constructor's `store`.
@@ -47,7 +45,6 @@ class RangeHasher {
   void HashConnectionBlock(const ParameterReader& reader, ParameterIndex end);
   void HashNeuronBlock(const ParameterReader& reader, ParameterIndex end);
 
-  std::span<const model::NeuronId> neuron_ids_;
   ParameterIndex next_index_;
   ParameterIndex end_index_;
   // The source of the cell next_index_ is last_source_, or is in this word or a later one.

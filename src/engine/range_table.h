@@ -11,15 +11,20 @@
 
 namespace neurocut::engine {
 
-// Maps the keys 0, 1, ... to consecutive ranges of cells, in about a byte for each key. Every later
-// key has an empty range. Const methods are thread-safe.
+// Maps the keys 0, 1, ... to consecutive ranges of cells, in about 4/3 bytes for each key. Every
+// later key has an empty range. Const methods are thread-safe.
 class RangeTable {
  public:
+  // With its checksum. Half a cache line takes half the time to verify.
+  static constexpr size_t kBlockBytes = kCacheLineBytes / 2;
+  template <typename T>
+  using BlockArray = CheckedArray<T, kBlockBytes>;
+
   // The range of its key k starts at base + sizes[0] + ... + sizes[k - 1]. If one has kWideSize
   // cells or more, the block is wide: every size is kWideSize, and base + k is a key of the
   // WideBlocks.
   struct Block {
-    static constexpr uint32_t kKeyCount = 56;
+    static constexpr uint32_t kKeyCount = 24;
     static constexpr uint8_t kWideSize = UINT8_MAX;
 
     std::array<uint8_t, kKeyCount> sizes;
@@ -27,14 +32,14 @@ class RangeTable {
   };
   // Its key k has the cells [offsets[k], offsets[k + 1]).
   struct WideBlock {
-    static constexpr uint32_t kKeyCount = 14;
+    static constexpr uint32_t kKeyCount = 6;
 
     std::array<uint32_t, kKeyCount + 1> offsets;
   };
 
   // Without the wide blocks.
   static size_t EstimateBytes(size_t key_count) {
-    return key_count / Block::kKeyCount * kCacheLineBytes;
+    return key_count / Block::kKeyCount * kBlockBytes;
   }
 
   size_t size_bytes() const { return blocks_.size_bytes() + wide_blocks_.size_bytes(); }
@@ -85,8 +90,8 @@ class RangeTable {
  private:
   void AppendBlock();
 
-  CheckedArray<Block> blocks_;  // They include the key key_count_.
-  CheckedArray<WideBlock> wide_blocks_;
+  BlockArray<Block> blocks_;  // They include the key key_count_.
+  BlockArray<WideBlock> wide_blocks_;
   size_t key_count_ = 0;
   // The sizes that are not yet in a block, and the cell at which they start.
   std::array<uint32_t, Block::kKeyCount> pending_sizes_{};

@@ -102,16 +102,8 @@ void StepWriter::StoreChunks(size_t min_change_count, ThreadPool& threads) {
            chunk.new_values.begin();
   };
   threads.RunTasks(chunks.size(), [&](size_t index, size_t) {
-    const std::span changes =
-        std::span(chunks[index].new_values).subspan(count_shared_changes(chunks[index]));
-    CellLine* const lines = store_.lines.data();
-    VisitWithPrefetch(
-        changes.size(),
-        [&](size_t position) { PrefetchLine(lines + changes[position].index / kCellsPerLine); },
-        [&](size_t position) {
-          const auto [cell, value] = changes[position];
-          lines[cell / kCellsPerLine].SetValue(cell % kCellsPerLine, value);
-        });
+    store_.SetValues(
+        std::span(chunks[index].new_values).subspan(count_shared_changes(chunks[index])));
   });
   for (Chunk& chunk : chunks) {
     for (const Change& change : std::span(chunk.new_values).first(count_shared_changes(chunk))) {

@@ -138,13 +138,21 @@ void TileSummer::TraceSparseTile(const Tile tile, uint32_t first_source,
   for (uint32_t position = first_candidate_; const uint32_t term : candidate_indices_) {
     positions[term] = position++;
   }
-  Appender appender(connections, filter_.selected_visits.size());
-  for (const uint32_t* representative = sums_.representatives().data();
-       const uint32_t visit : filter_.selected_visits) {
-    const uint32_t position = positions[*representative++];
+  // Many selected visits go to no candidate, and their cells are no longer cached.
+  traced_visits_.clear();
+  {
+    Appender visits(traced_visits_, filter_.selected_visits.size());
+    for (const uint32_t* representative = sums_.representatives().data();
+         const uint32_t visit : filter_.selected_visits) {
+      const uint32_t position = positions[*representative++];
+      visits.AppendIf(position != kNoPosition, visit, position);
+    }
+  }
+  Appender appender(connections, traced_visits_.size());
+  for (const auto [visit, position] : traced_visits_) {
     const uint32_t source_position = tile.GetSourcePosition(visit);
-    appender.AppendIf(position != kNoPosition, tile.GetIndex(visit), tile.GetCell(visit).value,
-                      tile.sources[source_position], first_source + source_position, position);
+    appender.Append(tile.GetIndex(visit), tile.GetCell(visit).value, tile.sources[source_position],
+                    first_source + source_position, position);
   }
 }
 

@@ -41,6 +41,11 @@ class TileSummer {
                       ScratchArray<TracedConnection>& connections);
 
  private:
+  struct TracedVisit {
+    uint32_t visit;
+    uint32_t candidate_position;
+  };
+
   void SumSelectedVisits(Tile tile, std::span<const LocalIndex> bias_activated);
   void AppendDenseCandidates(Tile tile, ScratchArray<Candidate>& candidates);
   void AppendSparseCandidates(Tile tile, ScratchArray<Candidate>& candidates);
@@ -49,6 +54,7 @@ class TileSummer {
   SumTable sums_;
   ScratchArray<model::Fixed> dense_sums_;
   ScratchArray<uint32_t> row_offsets_;
+  ScratchArray<TracedVisit> traced_visits_;
   // For each candidate of the last tile, its key if that is dense, and else its representative
   // term.
   ScratchArray<uint32_t> candidate_indices_;

@@ -91,8 +91,8 @@ TEST_P(ErrorDetectionTest, CellsAndTheirCopies) {
 }
 
 TEST_P(ErrorDetectionTest, SourceIndex) {
-  // The index has a bitmap of ranks, and ranges of both widths.
-  constexpr uint32_t kIdCount = 2240;
+  // The index has a bitmap of ranks, and ranges of both widths. The lookups read all of it.
+  constexpr uint32_t kIdCount = 2390;
   RankBitmap sources(kIdCount);
   std::vector<uint32_t> offsets = {0};
   for (uint32_t id = 0; id < kIdCount; id += 10) {
