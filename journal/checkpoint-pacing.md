@@ -20,3 +20,15 @@ A missing third copy is paced: on noisy hosts the writers change with every view
 
 The planner started a new checkpoint whenever a writer lacked the last one 2 s after the others. A writer with a full file is always that late,
 so the others wrote increments back to back until it had finished. It now ignores a writer that is still busy.
+
+## Results
+
+Pacing alone, on one partition of 93 million connections with three one-thread replicas, at 1,500 scores and 1,000 rows a second. Three alternating runs of 40 s, on a busy machine:
+
+| Score latency, ms | Unpaced | Paced |
+|---|---|---|
+| p99 | 6.0, 7.9, 5.1 | 5.0, 6.9, 5.1 |
+| p99.9 | 9.5, 11.8, 9.2 | 7.7, 11.5, 9.7 |
+
+That is within the noise. A score here meets one server, while on 40 partitions it waits for the slowest of many; that case was not measured.
+The newest checkpoint's usual greatest age rose from 10.2 to 12.7 s, and reached 18.9 s once with full files.
