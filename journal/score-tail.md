@@ -112,3 +112,15 @@ Not kept:
 
 With 200 servers at 0.5x, on a machine that other work also saturated, the worst window had 35% misses before, and 1.8% and 5.9% after. A run with the margin had 60%.
 Those runs mostly measure that other work, and training fell behind in all of them.
+
+### The cost on a saturated machine
+
+4 x 3 servers and two gateways on four cores, without stalls, with 7,500 scores and 12,000 rows a second offered. The commits before and after the changes to hedges, selection and
+forwarding alternated, for 10 s each. Other work shared the machine.
+
+| | Rows trained a second | Score p99, ms | Thousand frames from the gateways |
+|---|---|---|---|
+| Before | 7,200, 9,400, 10,500, 10,200 | 78, 68, 51, 47 | 75, 80, 79, 80 |
+| After | 7,400, 12,500, 11,000, 8,900 | 84, 44, 52, 66 | 78, 82, 80, 78 |
+
+Three earlier pairs, with 8,800 rows offered, were worse after the changes: 7,900, 8,500 and 6,800 against 8,600, 8,900 and 8,500. So these runs exclude only a large cost.
