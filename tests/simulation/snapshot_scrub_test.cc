@@ -74,7 +74,9 @@ TEST(SnapshotScrubTest, ReturnedServerIsHealthyOnlyOnceItsCopyCounts) {
     run.scheduler.RunFor(3s);
     run.cluster.Kill(NodeId(0), Crash::kPower, 1ms);
     run.cluster.GetMachine(NodeId(0)).disk.RestoreImage({});
-    run.cluster.set_interceptor([](NodeId, NodeId receiver, wire::Envelope& message) {
+    run.cluster.set_interceptor([](NodeId sender, NodeId receiver, wire::Envelope& message) {
+      // During a slow load, the peer would send its own file, which its scan covers.
+      if (message.has_checkpoint_write()) return sender == receiver;
       if (receiver != NodeId(0) || !message.has_desired_state()) return true;
       message.mutable_desired_state()->clear_retention();  // As if its scan took minutes.
       message.mutable_desired_state()->mutable_storage()->clear_missing_snapshot();
