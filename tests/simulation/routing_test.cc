@@ -150,6 +150,24 @@ TEST(RoutingTest, SlowPeerAndOwnPassesDelayNoForwardedScore) {
               [](uint64_t) { return MakeDenseModel(3, 6); });
 }
 
+// HistoryChecker compares the age in each reply with the time of its version's commit.
+TEST(RoutingTest, AgeOfAForwardedScoreIncludesTheTransit) {
+  const auto run_scenario = [](Simulation& simulation) {
+    simulation.cluster.set_interceptor(
+        [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+          const bool is_delayed = receiver == simulation.cluster.topology().GetGateway(0) &&
+                                  (message.has_stage_reply() || message.has_forwarded_replies());
+          return !is_delayed || DelayMessage(simulation, 60ms, sender, receiver, message);
+        });
+    simulation.clients.AddScorer(2ms);
+    simulation.scheduler.RunFor(2s);
+    EXPECT_GT(MeasureForwardedShare(simulation), 0.1);
+    simulation.cluster.set_interceptor(nullptr);
+  };
+  RunScenario({.gateway_count = 4}, run_scenario, /*default_seed_count=*/1,
+              [](uint64_t) { return MakeDenseModel(3, 6); });
+}
+
 TEST(RoutingTest, StageOfOverASecondCompletes) {
   const auto run_scenario = [](Simulation& simulation) {
     simulation.cluster.set_interceptor(
