@@ -84,6 +84,17 @@ With `--load 4 --row-scale 16 --training-load 0.1`, the gateways' network thread
 Full passes started early, and their messages saturated the gateways. So the limit now grows with the partition count. Duplicates hurt once peers are busy, so they stop there.
 **Gate 1 at 4x needs fewer bytes**, and no further rule: a gateway that kept forwarding until it was as fast as its peers had 3.5% misses.
 
+## When most gateways are slow
+
+The first run of these changes on 400 machines had 14 of 16 gateways with over 10% steal time. 1x had a p50 / p99 of 23 / 60 ms and a worst window of 2.7%, and 4x had 44% late scores.
+The gateways' trace showed under 1% of late scores at 1x, so part of the tail lies between the socket and the HTTP thread, where nothing is traced. Gateways with 60% steal time still ran many
+passes, probably because half of their peers had to be faster. Now an eighth of the gateways, and at least two, suffice while their passes take under 15 ms. With `--noise noisy-gateways`:
+
+| | Misses at 1x, seeds 1 to 3 | p99, ms | Misses at 2x |
+|---|---|---|---|
+| Half of the gateways must be faster | 0.69%, 1.43%, 1.32% | 48, 54, 53 | 1.8% |
+| Fewer suffice while they are fast | 0.46%, 0.83%, 1.15% | 46, 48, 51 | 1.4% |
+
 ## One machine
 
 The trace of 200 servers on 32 shared cores showed every part long, on every gateway, also without injected stalls: the processes waited for cores. Steps follow each other

@@ -69,6 +69,8 @@ std::map<std::string, NoiseProfile> ListNoiseProfiles() {
       {"quiet", [](Scheduler&, SimulatedCluster&, uint64_t) { return nullptr; }},
       {"noisy", MakeHostProfile({})},
       {"moving", MakeHostProfile({.mean_steal_lifetime = 1s})},
+      {"noisy-gateways",
+       MakeHostProfile({.gateways = {{0.25, 0.01, 0.1, 2ms, 10ms}, {0.75, 0.15, 0.5, 2ms, 10ms}}})},
       {"servers-only", MakeHostProfile(RemoveLinkStalls({.gateways = {}, .controllers = {}}))},
       {"short-stalls-only",
        MakeHostProfile(RemoveLinkStalls({.servers = ListShortStallClasses()}))},

@@ -48,17 +48,21 @@ void ScoreForwarder::ChooseTargets() {
   }
   const size_t target_count = environment_.topology().gateway_count / 2;
   std::ranges::sort(targets_, {}, [this](NodeId peer) { return peer_pass_durations_.at(peer); });
-  targets_.resize(targets_.size() < target_count ? 0 : target_count);
+  if (targets_.size() >= target_count) return targets_.resize(target_count);
+  // If most gateways are slow, fewer peers suffice, but only while they have CPU time to spare.
+  std::erase_if(targets_, [this](NodeId peer) { return !HasSpareCapacity(peer); });
+  if (targets_.size() < std::max<size_t>(2, target_count / 4)) targets_.clear();
+}
+
+bool ScoreForwarder::HasSpareCapacity(NodeId peer) const {
+  return peer_pass_durations_.at(peer) <
+         tuning_.scoring.duplicate_latency_share * tuning_.scoring.score_latency_target;
 }
 
 std::vector<NodeId> ScoreForwarder::TakeNextTargets() {
   std::vector<NodeId> peers = {targets_[next_target_index_++ % targets_.size()]};
   const NodeId second_peer = targets_[next_target_index_ % targets_.size()];
-  if (second_peer != peers.front() &&
-      peer_pass_durations_.at(second_peer) <
-          tuning_.scoring.duplicate_latency_share * tuning_.scoring.score_latency_target) {
-    peers.push_back(second_peer);
-  }
+  if (second_peer != peers.front() && HasSpareCapacity(second_peer)) peers.push_back(second_peer);
   return peers;
 }
 

@@ -38,6 +38,7 @@ class ScoreForwarder {
 
   void QueryPeersIfSlow(TimePoint now);
   void ChooseTargets();
+  bool HasSpareCapacity(NodeId peer) const;
   std::vector<NodeId> TakeNextTargets();
   void SendCall(std::vector<NodeId> peers, std::vector<PendingScore> requests);
   void SendReplies(NodeId peer, wire::Envelope& message);

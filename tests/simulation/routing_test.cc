@@ -150,6 +150,24 @@ TEST(RoutingTest, SlowPeerAndOwnPassesDelayNoForwardedScore) {
               [](uint64_t) { return MakeDenseModel(3, 6); });
 }
 
+TEST(RoutingTest, TwoFastGatewaysScoreForFourSlowOnes) {
+  const auto run_scenario = [](Simulation& simulation) {
+    simulation.cluster.set_interceptor(
+        [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+          return !IsScoringReply(simulation, receiver, message) ||
+                 simulation.cluster.topology().GetGatewayIndex(receiver) < 2 ||
+                 DelayMessage(simulation, 30ms, sender, receiver, message);
+        });
+    simulation.clients.AddScorer(2ms);
+    simulation.scheduler.RunFor(3s);
+    // Two thirds of the scores are forwarded, each to two peers.
+    EXPECT_GT(MeasureForwardedShare(simulation), 1);
+    simulation.cluster.set_interceptor(nullptr);
+  };
+  RunScenario({.gateway_count = 6}, run_scenario, /*default_seed_count=*/1,
+              [](uint64_t) { return MakeDenseModel(3, 6); });
+}
+
 // HistoryChecker compares the age in each reply with the time of its version's commit.
 TEST(RoutingTest, AgeOfAForwardedScoreIncludesTheTransit) {
   const auto run_scenario = [](Simulation& simulation) {
