@@ -45,6 +45,8 @@ void ServerCompute::HandleMessage(NodeId sender, wire::Envelope& message) {
       return attempts_.HandleGradients(sender, *message.mutable_shard_gradients());
     case wire::Envelope::kShardDelta:
       return attempts_.HandleDelta(sender, *message.mutable_shard_delta());
+    case wire::Envelope::kShardRelay:
+      return attempts_.HandleRelay(sender, message);
     case wire::Envelope::kPrepared:
       return attempts_.HandlePrepared(sender, message.prepared());
     case wire::Envelope::kAttemptQuery:

@@ -189,6 +189,7 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
   if (!AcquireBase(prepare.base()) || !CollectGradients(static_cast<int>(position)))
     return Decline();
   attempt->outgoing_gradients.resize(prepare.owner_count());
+  attempt->relay = std::make_unique<ShardRelay>(environment_, newest_id_, attempt->prepare_time);
   EnterPhase(Phase::kSendingGradients);
 }
 
@@ -251,6 +252,15 @@ void AttemptParticipant::HandleDelta(NodeId sender, wire::ShardDelta& delta) {
   // After a stall, the next message may already be of the next attempt.
   AbandonIfObsolete();
   if (attempt_) StageDeltasIfReady();
+}
+
+void AttemptParticipant::HandleRelay(NodeId sender, wire::Envelope& message) {
+  if (ShardRelay::ForwardMessage(environment_, message)) return;
+  wire::ShardRelay& relay = *message.mutable_shard_relay();
+  const NodeId origin(relay.origin());
+  if (relay.has_gradients()) return HandleGradients(origin, *relay.mutable_gradients());
+  if (relay.has_delta()) return HandleDelta(origin, *relay.mutable_delta());
+  if (attempt_ && attempt_->relay) attempt_->relay->AnswerRequest(sender, relay);
 }
 
 void AttemptParticipant::HandlePrepared(NodeId sender, const wire::Prepared& prepared) {
@@ -369,6 +379,7 @@ void AttemptParticipant::SendGradients() {
     *gradients.mutable_attempt() = newest_id_;
     gradients.set_gradients(std::move(attempt_->outgoing_gradients[shard++]));
     environment_.Send(owner, message);
+    attempt_->relay->RetainGradients(owner, std::move(gradients));
   }
   EnterPhase(IsMember(attempt_->owners()) ? Phase::kCollectingGradients : Phase::kCollectingDeltas);
 }
@@ -388,6 +399,7 @@ void AttemptParticipant::UpdateShard() {
   *delta.mutable_range_changes() = state::MakeRangeChanges(attempt_->updater->SumDigestChanges(),
                                                            attempt_->updater->overwritten_hashes());
   environment_.Multicast(attempt_->members, message);
+  attempt_->relay->RetainDelta(std::move(delta));
   EnterPhase(Phase::kCollectingDeltas);
 }
 
@@ -449,6 +461,22 @@ void AttemptParticipant::SendReportIfDue() {
   environment_.Multicast(reporters, acknowledgement);
 }
 
+TimePoint AttemptParticipant::AwaitLastShard() {
+  Attempt& attempt = *attempt_;
+  const bool is_delta = attempt.phase == Phase::kCollectingDeltas;
+  if (!attempt.relay || (!is_delta && attempt.phase != Phase::kCollectingGradients)) {
+    return kDistantFuture;
+  }
+  const std::span origins = is_delta ? attempt.owners() : attempt.contributors();
+  const auto is_missing = [&](NodeId origin) {
+    return origin != environment_.self() &&
+           !(is_delta ? attempt.delta_senders : attempt.gradient_senders).Contains(origin);
+  };
+  if (std::ranges::count_if(origins, is_missing) != 1) return kDistantFuture;
+  return attempt.relay->AwaitMessage(*std::ranges::find_if(origins, is_missing), is_delta,
+                                     attempt.members);
+}
+
 TimePoint AttemptParticipant::AwaitMembers() {
   if (!attempt_ || !stalls_.IsCurrentAttempt(newest_id_)) return kDistantFuture;
   Attempt& attempt = *attempt_;
@@ -457,7 +485,7 @@ TimePoint AttemptParticipant::AwaitMembers() {
   // The others may take twice as long as this server has for the same work.
   const TimePoint due_time =
       attempt.phase_start_time + (attempt.phase_start_time - attempt.prepare_time);
-  TimePoint next_time = attempt.report_deadline;
+  TimePoint next_time = std::min(attempt.report_deadline, AwaitLastShard());
   const auto await_members = [&](std::span<const NodeId> members, const runtime::ServerSet& senders,
                                  TimePoint time, Duration timeout) {
     for (const NodeId member : members) {

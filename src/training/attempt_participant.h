@@ -13,6 +13,7 @@
 #include "runtime/server_set.h"
 #include "state/replica.h"
 #include "training/retained_gradients.h"
+#include "training/shard_relay.h"
 #include "training/stall_reporter.h"
 
 namespace neurocut::training {
@@ -51,6 +52,7 @@ class AttemptParticipant {
   void HandlePrepare(const wire::Envelope& message);
   void HandleGradients(NodeId sender, wire::ShardGradients& gradients);
   void HandleDelta(NodeId sender, wire::ShardDelta& delta);
+  void HandleRelay(NodeId sender, wire::Envelope& message);
   void HandlePrepared(NodeId sender, const wire::Prepared& prepared);
   // Sends the entries that this leader has forwarded once more, since its members will not.
   void RepeatReport(const wire::AttemptId& attempt);
@@ -99,6 +101,7 @@ class AttemptParticipant {
     TimePoint prepare_time;
     TimePoint phase_start_time;
     std::optional<dataflow::WaitRecorder> waits;  // From Prepare on.
+    std::unique_ptr<ShardRelay> relay;            // Likewise, on a contributor.
 
     std::vector<std::string> outgoing_gradients;
     std::vector<std::string> incoming_gradients;
@@ -135,6 +138,8 @@ class AttemptParticipant {
   void AdoptRollback();
   void AdoptHeldResult();
   void AbandonIfObsolete();
+  // Asks for the last missing gradients or delta. Returns when to call it again.
+  TimePoint AwaitLastShard();
   void StartUpdateIfReady();
   void StageDeltasIfReady();
   void SendGradients();

@@ -78,6 +78,23 @@ class DiscardedAttemptCounter final : public Observer {
   uint64_t count_ = 0;
 };
 
+// Records the last attempt that one server has prepared.
+class ReportRecorder final : public Observer {
+ public:
+  explicit ReportRecorder(NodeId server) : server_(server) {}
+
+  const std::optional<wire::AttemptId>& last_attempt() const { return last_attempt_; }
+
+  void OnSend(NodeId sender, std::span<const NodeId> /*receivers*/,
+              const wire::Envelope& message) override {
+    if (sender == server_ && message.has_prepared()) last_attempt_ = message.prepared().attempt();
+  }
+
+ private:
+  const NodeId server_;
+  std::optional<wire::AttemptId> last_attempt_;
+};
+
 TEST_P(CommitGapTest, NoFault) {
   RunWithLongSteps([this](Simulation& run) { ExpectCommitsEverySecond(run); });
 }
@@ -90,17 +107,17 @@ TEST_P(CommitGapTest, AttemptCommitsWithoutAPausedScorer) {
     };
     DiscardedAttemptCounter discarded_attempts;
     run.cluster.AddObserver(discarded_attempts);
-    const auto get_state_version = [&] {
-      return run.cluster.decision().record().state().version();
-    };
+    ReportRecorder reports(scorer);
+    run.cluster.AddObserver(reports);
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return reports.last_attempt().has_value(); }, 2s));
+    run.scheduler.RunFor(run.scheduler.random().DrawBelow(450) * 1ms);  // Any phase of a step.
     run.cluster.Pause(scorer, 2s);
     const TimePoint deadline = run.scheduler.now() + 1500ms;
-    // The scorer may have prepared the first of these steps before its pause.
-    for (int step = 0; step < 2; ++step) {
-      const uint64_t version = get_state_version();
-      EXPECT_TRUE(run.scheduler.RunUntil([&] { return get_state_version() > version; },
-                                         deadline - run.scheduler.now()));
-    }
+    const auto has_committed_without_scorer = [&] {
+      return run.cluster.decision().record().state().attempt() > reports.last_attempt();
+    };
+    EXPECT_TRUE(run.scheduler.RunUntil(has_committed_without_scorer, 1500ms));
+    run.cluster.RemoveObserver(reports);
     run.scheduler.RunFor(deadline - run.scheduler.now());
     ExpectCommitsEverySecond(run);
     EXPECT_TRUE(is_in_view());
