@@ -34,6 +34,42 @@ bool ReadWeights(ByteReader& reader, std::span<float> weights) {
   return valid_count == weights.size();
 }
 
+// A neuron with several values has several activations, but one mask and one output weight. Keeps
+// the element of `values` for each neuron's first activation.
+template <typename T>
+engine::ScratchArray<T> SelectByNeuron(std::span<const T> values,
+                                       std::span<const model::NeuronId> neurons) {
+  engine::ScratchArray<T> selection;
+  {
+    engine::Appender appender(selection, values.size());
+    appender.Append(values[0]);
+    for (size_t index = 1; index < values.size(); ++index) {
+      appender.AppendIf(neurons[index] != neurons[index - 1], values[index]);
+    }
+  }
+  return selection;
+}
+
+// The inverse of SelectByNeuron.
+template <typename T>
+void ExpandToActivations(engine::ScratchArray<T>& values,
+                         std::span<const model::NeuronId> neurons) {
+  size_t source = values.size() - 1;
+  values.resize(neurons.size());
+  for (size_t index = neurons.size() - 1; index > 0; --index) {
+    values[index] = values[source];
+    source -= neurons[index] != neurons[index - 1] ? 1 : 0;
+  }
+}
+
+size_t CountDistinctNeurons(std::span<const model::NeuronId> neurons) {
+  uint32_t count = 1;
+  for (size_t index = 1; index < neurons.size(); ++index) {
+    count += neurons[index] != neurons[index - 1] ? 1 : 0;
+  }
+  return count;
+}
+
 uint32_t GetWordWidth(const plan::LayerRoute& route, uint32_t word) {
   return std::min(32U, route.destination_width - 32 * word);
 }
@@ -105,9 +141,12 @@ void ReturnedList::AppendTo(std::string& output, const plan::StageGraph& graph,
   const bool has_destinations = destinations[0].size() != 0;
   AppendValue<uint8_t>(output, has_destinations ? 1 : 0);
   for (uint32_t word = 0; has_destinations && word < CountDestinationWords(route); ++word) {
-    AppendBits(output, destinations[word], GetWordWidth(route, word));
+    AppendBits(output, SelectByNeuron<uint32_t>(destinations[word], list.neurons),
+               GetWordWidth(route, word));
   }
-  if (route.is_limited_by_router) output += ViewBytes(output_weights);
+  if (!route.is_limited_by_router) return;
+  const engine::ScratchArray<float> weights = SelectByNeuron<float>(output_weights, list.neurons);
+  output += ViewBytes(weights);
 }
 
 bool ReturnedList::ReadFrom(ByteReader& reader, const plan::StageGraph& graph, uint32_t row_count) {
@@ -115,14 +154,18 @@ bool ReturnedList::ReadFrom(ByteReader& reader, const plan::StageGraph& graph, u
   if (!route.is_returned() || !list.ReadFrom(reader, graph.settings(), layer_index, row_count)) {
     return false;
   }
+  const size_t neuron_count = CountDistinctNeurons(list.neurons);
   const bool has_destinations = reader.ReadValue<uint8_t>() != 0;
   for (uint32_t word = 0; has_destinations && word < CountDestinationWords(route); ++word) {
-    destinations[word].resize(list.neurons.size());
+    destinations[word].resize(neuron_count);
     if (!ReadBits(reader, destinations[word], GetWordWidth(route, word))) return false;
+    ExpandToActivations(destinations[word], list.neurons);
   }
   if (!route.is_limited_by_router) return reader.ok();
-  output_weights.resize(list.neurons.size());
-  return ReadWeights(reader, output_weights);
+  output_weights.resize(neuron_count);
+  if (!ReadWeights(reader, output_weights)) return false;
+  ExpandToActivations(output_weights, list.neurons);
+  return true;
 }
 
 void NeededLayers::AddLayers(uint32_t stage_index, std::span<const uint32_t> layers) {

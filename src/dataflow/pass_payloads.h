@@ -9,8 +9,8 @@
 //                      [if that is within the budget: totals [if HasNeededLayers: needed layers]]
 //   totals           = optional column(visit count) optional column(zigzag(logit sum))
 //                      optional column(active hidden count)
-//   returned         = list uint8(has destinations) bits(destinations)[each word]
-//                      [if the router limits the layer: float32(output weight)[each activation]]
+//   returned         = list uint8(has destinations) bits(destinations of each neuron)[each word]
+//                      [if the router limits the layer: float32(output weight)[each neuron]]
 //   needed layers    = (varint(count) varint(layer)[count])[each stage]
 //
 //   backward request = uint8(is rejected)[each slice] float32(output error)[each row]
@@ -89,7 +89,7 @@ struct ReturnedList {
 
   uint32_t layer_index = 0;
   ActivationList list;
-  // These have one element for each activation.
+  // These have one element for each activation, which depends only on its neuron.
   DestinationWords destinations;               // Empty if it goes to every reader.
   engine::ScratchArray<float> output_weights;  // Empty unless the router limits the layer.
 };

@@ -136,6 +136,40 @@ TEST(ActivationListTest, OneUnusualValueDoesNotLengthenTheOthers) {
   EXPECT_LE(count_bytes(2), count_bytes(1) + 16);
 }
 
+TEST(ReturnedListTest, FurtherValuesOfANeuronRepeatNoMaskOrOutputWeight) {
+  constexpr uint32_t kNeuronCount = 100;
+  constexpr uint32_t kStride = 1 << 20;
+  const model::ModelSettings settings = {
+      .layers = {{.begin = 0, .end = 1},
+                 {.begin = 1, .end = kNeuronCount * kStride, .max_active = 2},
+                 {.begin = kNeuronCount * kStride, .end = kNeuronCount * kStride + 40}}};
+  const plan::StageGraph graph(settings, model::LayerAssignment::MakeUniform(3, 40));
+  const auto count_bytes = [&](uint32_t value_count) {
+    std::vector<ActivationRecord> records;
+    ReturnedList returned = {.layer_index = 1};
+    for (uint32_t index = 0; index < kNeuronCount * value_count; ++index) {
+      const uint32_t rank = index / value_count;
+      const uint32_t row = index % value_count;
+      records.push_back({1 + rank * kStride, std::bit_cast<uint32_t>(0.5F) + row, row});
+      for (auto& word : returned.destinations) word.append_range(std::array{rank});
+      returned.output_weights.append_range(std::array{0.01F * static_cast<float>(rank)});
+    }
+    returned.list = ActivationList::FromRecords(records);
+    std::string bytes;
+    returned.AppendTo(bytes, graph, 2);
+    ReturnedList decoded = {.layer_index = 1};
+    ByteReader reader(bytes);
+    EXPECT_TRUE(decoded.ReadFrom(reader, graph, 2) && reader.empty());
+    EXPECT_EQ(ViewBytes(decoded.list.neurons), ViewBytes(returned.list.neurons));
+    EXPECT_EQ(ViewBytes(decoded.destinations[0]), ViewBytes(returned.destinations[0]));
+    EXPECT_EQ(ViewBytes(decoded.destinations[1]), ViewBytes(returned.destinations[1]));
+    EXPECT_EQ(ViewBytes(decoded.output_weights), ViewBytes(returned.output_weights));
+    return bytes.size();
+  };
+  // An id takes about 21 bits, a mask 40 and a weight 32.
+  EXPECT_LE(count_bytes(2), count_bytes(1) + kNeuronCount * 4);
+}
+
 TEST(ActivationListTest, RefusesRowsNeuronsAndValuesOutOfRange) {
   const model::ModelSettings settings = {
       .layers = {{.begin = 0, .end = 2}, {.begin = 2, .end = 4}}};
