@@ -78,3 +78,49 @@ A directory of the first release does not say which layers feed which, and a gat
 earlier layer would multiply a 120-layer pass by 60. Creating or resizing a cluster rewrites the directory, and records the
 layers. That leaves stored clusters, in which every partition is in the first stage, so their servers append the layers that
 they need to that reply. It adds under 2% to a 120-layer pass, and needs neither a migration nor state between passes.
+
+## A cache of the inputs' destinations
+
+A gateway of the full network sent 17 kB for each score at 39 + 22 + 9 partitions. The aim was a half, and the first stage was blamed,
+because each of its partitions got every input. **That guess was wrong, and the aim is missed.** A dump of 40 passes of 50 rows, on a tenth of the
+stand-in with the benchmark's traffic, gave these counts for one row, summed over the receivers:
+
+| Sent | Occurrences | Distinct activations | Distinct neurons |
+|---|---|---|---|
+| Inputs to the first stage, unfiltered | 1,872 | 1,140 | 1,140 |
+| Of those, needed | 737 | 449 | 449 |
+| Inputs to the second stage | 153 | 92 | 92 |
+| Hidden activations | 1,419 | 1,065 | 863 |
+
+The first stage is a third of the requests' bytes. The hidden values alone are more: 3.5 kB at 26.6 bits each, of which 23 are mantissa and 2.9
+the exponent's entropy. So perfect input masks would save only a fifth.
+
+The owner of an input already returned it with a mask for the later stages. That mask now has the first stage too, and each router keeps the
+masks in a direct-mapped table of 2^18 entries. A mask is a property of the network's structure, so nothing expires, a request stays
+self-contained, and a miss only costs bytes. An entry's tag is a hash of its mask, because a flipped bit would otherwise give wrong scores for as long as the
+input stayed hot. Replies also stopped repeating a neuron's mask and output weight for each of its values.
+
+Bytes for a score, requests + replies, from `engine_benchmark` on a twentieth of the stand-in. The full network's ids have 11 bits more.
+
+| Partitions | Rows in a pass | Before | With the cache | And one mask and weight for each neuron |
+|---|---|---|---|---|
+| 39 + 22 + 9 | 12 | 10,265 + 2,335 | 8,606 + 2,523 | 8,606 + 2,403 |
+| | 50 | 9,188 + 1,963 | 7,651 + 2,108 | 7,651 + 1,903 |
+| | 500 | 8,401 + 1,636 | 6,868 + 1,729 | 6,868 + 1,440 |
+| | 500, training | 8,915 + 2,004 | 7,388 + 2,097 | 7,388 + 1,805 |
+| 22 + 13 + 5 | 50 | 6,179 + 1,699 | 5,549 + 1,782 | 5,549 + 1,598 |
+| | 500, training | 6,000 + 1,766 | 5,372 + 1,818 | 5,372 + 1,555 |
+
+The gateway of a real secured cluster of 70 partitions sent 11.3 kB for a score before and 9.8 kB after, in passes of 8 or 9 rows (single runs; other changes lie between the two commits).
+
+The cache costs the router time, since it codes a list for each partition in place of one for all. At 70 partitions and 50 rows it took 19.5 to
+20.3 us a row against 10.3 to 15.1, and the servers 150 to 157 against 150 to 179 (three rounds each, on a busy machine). At 7 ns for a byte at each
+end, the saved bytes are worth about 10 us to the router at 70 partitions, and 4 us at 40, where it about breaks even. On loopback it probably
+loses, and a first stage of under 16 partitions is not filtered.
+
+| Other option | Result |
+|---|---|
+| No id for the further values of a neuron, with the positions of the others | Built: 1% of the requests at this size, for another scalar loop at each end. Dropped |
+| Rows at their entropy, 5.7 bits in place of 7 | 400 bytes by count, for about as much CPU as they cost. Not built |
+| A dictionary on each link of the activations that the receiver has | After 10 and 40 passes of one version, 31% to 34% and 41% to 47% of the distinct hidden activations had been seen before, and 60% to 70% of the neurons after 40. With the cache, that would give an estimated 0.57 of the bytes. But a request could no longer be hedged, resent or dropped unread, and a corrupt entry would persist. Not built |
+| Output weights and the last layer only when `max_active` binds | 7% by the first table of this entry, but a pass in which it binds would run twice. Not built |

@@ -50,3 +50,38 @@ that was compiling at the time (load average 18), which makes the first row nois
 `UpdateAddresses` first closed any connection to a peer whose address changed. The simultaneous-dial
 test lost a frame: the peer had already connected from its new address. Now only a connection that
 was dialled to the old address is closed.
+
+## Where a message's CPU time goes
+
+Profiles of secured clusters under scores and training, with a twentieth of the stand-in on four shared cores. Percent of the nodes' samples:
+
+| Activity | 2 x 3 servers of two threads, at 0.22x | 40 x 1 of one thread, at 0.06x |
+|---|---|---|
+| The engine, with the scrub | 63 | 47 |
+| Passes' payloads, and integer columns | 8.0 | 9.5 |
+| OpenSSL | 3.9 | 7.9 |
+| `send` and `recv`, with the loopback's delivery | 3.3 | 7.2 |
+| `epoll`, timers and yields | 2.0 | 3.0 |
+| The transport and Asio | 2.1 | 4.2 |
+| Protocol Buffers | 1.7 | 3.2 |
+| `malloc` and `free` | 2.8 | 3.9 |
+| `memmove` and `memset`, mostly the engine's | 3.4 | 2.3 |
+
+Outside the engine the profile is flat. A request takes seven system calls. Pure acknowledgements are 4% of the packets between gateways and
+servers, so there are none to save. In the simulator at 4x on 400 servers, stage requests and replies are 85% of the messages and 70% of the bytes.
+
+**With many servers on one machine, the largest item is the scrub,** whose pace is a share of a core for each server. It was a quarter of all samples with 40
+servers at 0.03x. With 120 it was two thirds of a server's, and four cores served no score on time. A slower pace would detect errors later, so it is unchanged.
+
+Small changes were measured on 24 servers, as samples relative to those in the kernel's TCP code, which they do not affect. That unit is 5% of
+the cluster's time. Two alternating runs each:
+
+| Variant | TLS | Allocation | Event loop |
+|---|---|---|---|
+| Unchanged | 2.32, 2.25 | 1.01, 1.01 | 1.70, 1.71 |
+| No OpenSSL error queue for good records; no zeroed frames; no clock or allocation for a flush | 2.28, 2.21 | 1.03, 0.96 | 1.72, 1.64 |
+| That, and TLS buffers kept by each link (34 kB) | 2.29, 2.22 | 0.82, 0.88 | 1.76, 1.71 |
+| That first change, with no fast bins and a larger thread cache in `malloc` | 2.25, 2.26 | 0.91, 0.92 | 1.69, 1.74 |
+
+None gains 1%, and `link_benchmark` resolved none, so none was kept. On the target machines a message costs about ten times as much in the tunnel as
+in the process, so only fewer messages and [fewer bytes](pass-payloads.md) help there.
