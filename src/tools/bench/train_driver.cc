@@ -123,6 +123,8 @@ void TrainDriver::HandleOutcome(const PoolOutcome& outcome) {
         outcome.reply_time - outcome.request.send_time >= kPoolOptions.response_timeout) {
       window_size_ = kWindowSizeAfterTimeout;
     }
+    // A full backlog takes one batch for each that it acknowledges, so more would only be refused.
+    if (http_status == 429) window_size_ = std::max<size_t>(pool_.outstanding_count(), 1);
     if (IsRejection(http_status) || (drops_unapplied_batches_ && !batch.may_be_applied)) return;
     const int doubling_count = std::min(batch.message.attempts_size() - 1, kMaxRetryDoublings);
     delayed_indices_.emplace(outcome.reply_time + kMinRetryDelay * (1 << doubling_count),
