@@ -38,7 +38,8 @@ Figures are failures of `admission_controller_test.cc`, which runs 64 cases of e
 |---|---|
 | A server reports only the wait | Rejected by reasoning. With three passes on three servers nothing waits, and a pass's own service time grows with the limit, which then grows with it. So the service time counts too, times the square of the busy share. |
 | An integrator that steers the queue delay to a target | Rejected by reasoning. Gateways have different targets, so the one with the lowest would starve. |
-| Every rise of the fastest round trip is a queue | A delay that drifts by a third held the limit down: 6% to 8% of a passing load refused after an overload. The link now counts only if it has most of the queue delay when the overload starts. |
+| Every rise of the fastest round trip is a queue | A delay that drifts by a third held the limit down: 6% to 8% of a passing load refused after an overload. The link now counts only from half of the latency target on, and then for the rest of the overload. |
+| The link counts only if it has most of the queue delay when the overload starts | On 398 simulated servers, most of it was then in the gateway. The link's queue became base latency, which rose to 350 ms with the limit. |
 | A false overload of the link ends when the limit reaches its minimum | One of 4,050 fresh cases entered one, and was refused for 4 s. It now ends when the throughput has halved, and without a queue the limit returns to the peak throughput. |
 | An overload ends after 200 ms without a queue | At 5% over the capacity the queue comes and goes: 29 failures, with 5% to 24% late. It takes 1 s. |
 | The peak is the maximum of the averaged throughput alone | It lags a starting load: 13 failures on slow hosts. The drain rate counts too, while there is no queue. |
@@ -55,7 +56,28 @@ Refusing batches would fail the training gate, and a priority cannot be given be
 
 `ParseLimiter` took every idle gap for a stall, so a thread with little load refused nothing in the first 8 s of an overload. The grace period now follows the thread's busy share.
 
+Refusing a pipelining producer's batches before parsing, for 100 ms after a refusal, was built and dropped. It also refused batches that the cluster would have taken.
+The flood came from `bench`, which now shrinks its window on 429. Together, the two cut the refusals of 60,000 offered rows a second from 13,295 to 3,519, and the scores' p99 from 25 to 11 ms, in one run each.
+
+## Results
+
+[failures.md](../docs/failures.md#overload) has three runs on real processes. The old controller had one run, just before the first of them. The new build also has the other changes of that hour, among them
+the [fix for shared inputs](bug-large-values-become-live-class.md), which affects single rows most. The gains were not measured one by one.
+
+| Case | On time, % of the passing rate: before | After |
+|---|---|---|
+| Single rows | 75 | 147 |
+| 64 rows | 147 | 120 |
+| 200 rows | 102 | 96 |
+| `timeout_ms` of 20 | 77 | 99 |
+| Scores that missed beside a flood of batches | 99.8% | 1.1% |
+
+`simulate_load --training-load 0.1`, one seed of 2 or 3 s: at `--load 4` nothing was refused on quiet or noisy hosts. At `--load 24` the gateways' links saturate; 173,000 of 600,000 scores a second were on time, and 91% had
+a reply within 100 ms. That run allowed a queue of 0.3 of the base latency, which is now 0.2.
+
 ## Limits
+
+- With saturated links, the base latency is itself near the target, so about half of the admitted scores are late.
 
 - A load that resumes within 2 s of a gap looks like a stalled client. If it is an overload, it is detected only after the missing work has arrived.
 - A network whose least delay rises by more than the base latency while the load rises looks like a saturated link.
