@@ -52,3 +52,5 @@ Folding them with carry-less multiplications avoids that, but loses the parity o
 | Score one version behind | 1 | 0.99 to 1.08 | 0.72 to 0.78 |
 | Training step | 1 | 0.97 to 1.04 | 0.85 to 0.96 |
 | Bytes a connection | 9.76 | 10.04 | 9.29 |
+
+[kernel-budget.md](kernel-budget.md) continues from here, and halves the blocks of the indices.

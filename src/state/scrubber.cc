@@ -5,7 +5,7 @@
 namespace neurocut::state {
 namespace {
 
-// A slice takes about 0.35 ms with cold caches: 2.3% of a core; see journal/memory-scrub.md.
+// A slice takes about 0.18 ms: 1.2% of a core; see journal/memory-scrub.md and kernel-budget.md.
 constexpr Duration kSliceInterval = 15ms;
 // Makes the scrub of a small partition cheaper still.
 constexpr Duration kMinScanInterval = 1s;
