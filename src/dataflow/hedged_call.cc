@@ -82,13 +82,6 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
   return next_time;
 }
 
-std::optional<NodeId> HedgedCall::SendToMirror(std::optional<NodeId> node,
-                                               absl::FunctionRef<void(NodeId)> send) {
-  if (node && !asked_nodes_.Contains(*node)) first_node_ = node;
-  if (!SendToNextNode(send)) return std::nullopt;
-  return pending_.back().node;
-}
-
 void HedgedCall::HandleReply(NodeId node) {
   const auto request = std::ranges::find(pending_, node, &Request::node);
   if (request == pending_.end()) return;

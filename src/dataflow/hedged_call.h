@@ -40,10 +40,6 @@ class HedgedCall {
     if (pending_.size() == 1) scheduled_hedge_time_ = time;
   }
   void HandleReply(NodeId node);
-  // Call it once, after the first Advance. Also sends the request to `node`, or else to the best
-  // other node. Returns the receiver.
-  std::optional<NodeId> SendToMirror(std::optional<NodeId> node,
-                                     absl::FunctionRef<void(NodeId)> send);
   // Returns false if `node` had no pending request.
   bool HandleRefusal(NodeId node);
 

@@ -53,7 +53,6 @@ void RoutedPass::StartHop() {
   request_.mutable_stage_request()->set_is_backward(hop.is_backward);
   if (!hop.is_backward) stage_servers_.emplace_back(hop.partitions.size());
   NEUROCUT_CHECK(hop.stage_index < stage_servers_.size());
-  if (!hop.is_backward) mirrors_.emplace_back(hop.partitions.size());
   if (options_.is_retained) {
     forward_hops_.resize(hop.stage_index + 1);
     forward_hops_.back().resize(hop.partitions.size());
@@ -99,30 +98,14 @@ void RoutedPass::AddBackwardFields(size_t call_index, NodeId server) {
     earlier_call_count += servers.size();
   }
   request.set_call_index(earlier_call_count + call_index);
-  // The traces of two replicas match only if both divided the rows alike, as with one thread each.
-  if (options_.is_retained &&
-      std::erase(mirrors_[request.stage_index()][call_index].servers_with_trace, server) == 0) {
+  if (calls_[call_index].is_sent || server != stage_servers_[request.stage_index()][call_index]) {
     *request.mutable_forward_hop() = forward_hops_.at(request.stage_index())[call_index];
   } else {
     request.clear_forward_hop();
   }
 }
 
-NodeId RoutedPass::GetMirrorServer(size_t stage_index, size_t call_index) const {
-  const NodeId server = stage_servers_[stage_index][call_index];
-  for (const NodeId other : mirrors_[stage_index][call_index].servers) {
-    if (other != server) return other;
-  }
-  return server;
-}
-
 void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
-  if (options_.is_retained && !reply.is_backward() && !reply.is_declined() &&
-      reply.stage_index() < mirrors_.size()) {
-    const std::optional<size_t> position = router_.graph_.FindPartition(
-        reply.stage_index(), router_.detector_.topology().GetPartition(server));
-    if (position) mirrors_[reply.stage_index()][*position].servers_with_trace.push_back(server);
-  }
   const std::optional<size_t> index = FindCall(server);
   if (!index) return;
   const Hop hop = pass_.hop();
@@ -257,16 +240,8 @@ TimePoint RoutedPass::Advance() {
   for (size_t index = 0; index < calls_.size(); ++index) {
     if (!calls_[index].hedged) continue;
     const auto send_request = [this, index](NodeId server) { SendRequest(index, server); };
-    const bool is_first_request = !calls_[index].is_sent;
-    HedgedCall& call = *calls_[index].hedged;
-    next_check_time_ = std::min(next_check_time_, call.Advance(may_hedge, send_request));
-    if (!is_first_request || !options_.is_retained || call.pending_requests().empty()) continue;
-    const size_t stage_index = pass_.hop().stage_index;
-    const std::optional<NodeId> mirror = call.SendToMirror(
-        pass_.hop().is_backward ? std::optional(GetMirrorServer(stage_index, index)) : std::nullopt,
-        send_request);
-    const NodeId first_server = call.pending_requests().front().node;
-    mirrors_[stage_index][index].servers = {first_server, mirror.value_or(first_server)};
+    next_check_time_ =
+        std::min(next_check_time_, calls_[index].hedged->Advance(may_hedge, send_request));
   }
   return next_check_time_;
 }

@@ -58,9 +58,6 @@ class RoutedPass {
   // For each stage so far and each of its partitions, the server whose last reply was used.
   const std::vector<std::vector<NodeId>>& stage_servers() const { return stage_servers_; }
 
-  // Indexed like stage_servers(). It is the same server if no second one got the request.
-  NodeId GetMirrorServer(size_t stage_index, size_t call_index) const;
-
   // Calls visit(server, due_time) for each unanswered request. One that is not hedged is due after
   // as much time as the pass had taken before it. The others have no due time.
   void VisitAwaitedServers(absl::FunctionRef<void(NodeId, TimePoint)> visit) const;
@@ -98,11 +95,6 @@ class RoutedPass {
   Pass pass_;
   std::optional<PassFailure> failure_;
   std::vector<std::vector<NodeId>> stage_servers_;
-  struct Mirror {
-    std::vector<NodeId> servers;             // The first two that got the last request.
-    std::vector<NodeId> servers_with_trace;  // Those whose forward reply has arrived.
-  };
-  std::vector<std::vector<Mirror>> mirrors_;  // Indexed like stage_servers_.
   // With is_retained, indexed like stage_servers_, until the stage's backward hop is complete.
   std::vector<std::vector<wire::StageRequest::ForwardHop>> forward_hops_;
 

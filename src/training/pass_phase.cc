@@ -12,16 +12,6 @@ namespace {
 // The mean over the passes. It bounds the servers' memory, and the work that slow servers cause.
 constexpr size_t kMaxExecutionsPerPass = 4;
 
-// A mirror that has not finished its request by the time of the cut declines to prepare it.
-void PreferMirrors(const runtime::ServerSet& avoided_servers, wire::PassReport& report) {
-  for (int index = 0;
-       index < std::min(report.gradient_servers_size(), report.mirror_servers_size()); ++index) {
-    if (!avoided_servers.Contains(NodeId(report.gradient_servers(index)))) continue;
-    std::swap(report.mutable_gradient_servers()->at(index),
-              report.mutable_mirror_servers()->at(index));
-  }
-}
-
 }  // namespace
 
 PassPhase::PassPhase(runtime::Environment& environment, const model::ModelSettings& settings,
@@ -105,9 +95,6 @@ void PassPhase::AvoidServers(const runtime::ServerSet& servers) {
   const bool has_new_server = !std::ranges::all_of(
       list, [this](NodeId server) { return avoided_servers_.Contains(server); });
   avoided_servers_ = servers;
-  for (Execution& execution : executions_) {
-    if (execution.report) PreferMirrors(avoided_servers_, *execution.report);
-  }
   for (size_t index = 0; index < passes_.size(); ++index) UpdatePass(index);
   if (executions_.size() + waiting_.size() > kMaxExecutionsPerPass * passes_.size()) {
     return StopRepeating();
@@ -266,7 +253,6 @@ std::optional<AttemptFailure> PassPhase::HandleOutcome(NodeId router,
         return AttemptFailure{kComputation, {router}, "a pass report does not match its pass"};
       }
       execution.report = report;
-      PreferMirrors(avoided_servers_, *execution.report);
       for (const uint32_t server : report.gradient_servers()) {
         gradient_holders_.Insert(NodeId(server));
       }

@@ -184,12 +184,6 @@ std::optional<wire::PassReport> TrainingRouter::MakeReport(const Job& job) {
   for (const NodeId server : std::views::join(job.pass->stage_servers())) {
     report.add_gradient_servers(server.value());
   }
-  for (size_t stage_index = 0; const std::vector<NodeId>& servers : job.pass->stage_servers()) {
-    for (size_t index = 0; index < servers.size(); ++index) {
-      report.add_mirror_servers(job.pass->GetMirrorServer(stage_index, index).value());
-    }
-    ++stage_index;
-  }
   return report;
 }
 
