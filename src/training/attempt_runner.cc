@@ -40,13 +40,13 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
       plan.batches.size() == 1 &&
       SumSizes(plan.batches) > parts_.environment.tuning().steps.max_training_pass_size;
   plan.awaits_every_replica = plan.is_replay || plan.batches.empty() || is_large_batch;
-  runtime::ServerSet candidates = plan.view;
+  // A slow server lags most of the time, so the selection must also see those that do.
+  runtime::ServerSet trainers = trainer_selector_.SelectTrainers(plan.view);
   for (const NodeId server : plan.view.ListServers()) {
     if (!parts_.replicas.IsLagging(server)) continue;
     plan.lagging_servers.Insert(server);
-    if (!is_large_batch) candidates.Erase(server);
+    if (!is_large_batch) trainers.Erase(server);
   }
-  const runtime::ServerSet trainers = trainer_selector_.SelectTrainers(candidates);
   const runtime::StepTuning& tuning = parts_.environment.tuning().steps;
   plan.retains_executions =
       !std::exchange(merges_next_gradients_, false) && !plan.awaits_every_replica &&

@@ -55,9 +55,10 @@ void LateServerDetector::ProbeServers(std::span<const NodeId> servers, TimePoint
 void LateServerDetector::CheckProbes(const runtime::ServerSet& view) {
   const TimePoint now = environment_.GetTime();
   const Duration pause_timeout = environment_.tuning().pause_timeout;
-  const Duration timeout =
-      std::clamp(round_trip_.value().value_or(pause_timeout) * kRoundTripsPerLateTimeout,
-                 std::min(kMinLateTimeout, pause_timeout), pause_timeout);
+  // A server must be late well before its silence removes it from the view.
+  const Duration timeout = std::min(
+      pause_timeout / 2, std::max(kMinLateTimeout, round_trip_.value().value_or(pause_timeout) *
+                                                       kRoundTripsPerLateTimeout));
   // After a stall of this process, the replies may still be unread.
   const bool has_stalled = now - std::exchange(check_time_, now) > kCheckInterval + timeout / 2;
   std::erase_if(silence_start_times_, [&](const auto& entry) {

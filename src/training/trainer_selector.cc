@@ -51,7 +51,9 @@ void TrainerSelector::UpdateGroup(PartitionId partition, const std::vector<NodeI
   // Whether steps are shorter with `count` trainers than with one more, which has `tail_delay`.
   const auto is_slow = [&](Duration tail_delay, double factor, int64_t count) {
     if (2 * count < std::ssize(trainers)) return false;
-    const Duration added_duration = group_busy_durations_[partition.value()] / count / (count + 1);
+    // Routers have links to few trainers, so the passes go to two neighbours. Those take about
+    // twice their busy time for them, which omits the network stack.
+    const Duration added_duration = group_busy_durations_[partition.value()] / (count + 1);
     return tail_delay > factor * median + kMinExcessDelay && tail_delay - median > added_duration;
   };
   int64_t selected_count = std::ssize(selected);
