@@ -125,6 +125,7 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
     AddHopDuration(/*is_hedge_reply=*/!requests.empty() && requests.front().node != server);
     stage_servers_[hop.stage_index][*index] = server;
     GetHedgePolicy().ObserveLatency(router_.detector_.GetTime() - hop_start_time_, row_count_);
+    if (options_.is_retained) CancelOtherRequests(*call.hedged, server);
     call.hedged->HandleReply(server);
     call.hedged.reset();
   }
@@ -147,7 +148,11 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
 // median reply to the later ones.
 void RoutedPass::ScheduleHedges() {
   if (unanswered_count_ == calls_.size() / 2) next_check_time_ = kDistantPast;
-  if (options_.pass_class != wire::LIVE_SCORING || unanswered_count_ > calls_.size() / 2) return;
+  // A training hop's usual latency is mostly queueing, and so says little about one slow server.
+  const bool is_retained_forward_hop = options_.is_retained && !pass_.hop().is_backward;
+  if ((options_.pass_class != wire::LIVE_SCORING && !is_retained_forward_hop) ||
+      unanswered_count_ > calls_.size() / 2)
+    return;
   const TimePoint now = router_.detector_.GetTime();
   if (unanswered_count_ < calls_.size() / 2) {
     return GetHedgePolicy().ObserveLag(now - median_reply_time_);
@@ -155,8 +160,11 @@ void RoutedPass::ScheduleHedges() {
   median_reply_time_ = now;
   const std::optional<Duration> delay =
       GetHedgePolicy().GetDelayAfterMedian(router_.detector_.tuning(), row_count_);
+  // A shorter delay of one request hardly delays a step.
+  const Duration min_delay =
+      is_retained_forward_hop ? router_.detector_.tuning().ping_delay / 2 : Duration();
   for (Call& call : calls_) {
-    if (delay && call.hedged) call.hedged->ScheduleHedge(now + *delay);
+    if (delay && call.hedged) call.hedged->ScheduleHedge(now + std::max(*delay, min_delay));
   }
 }
 
@@ -185,6 +193,20 @@ void RoutedPass::AddHopDuration(bool is_hedge_reply) {
     sum = &hop_durations_.median_reply;
   }
   if (sum != nullptr) *sum += now - std::exchange(traced_time_, now);
+}
+
+// A server with a long queue would otherwise still compute each request that a hedge has taken
+// over.
+void RoutedPass::CancelOtherRequests(const HedgedCall& call, NodeId replier) {
+  for (const HedgedCall::Request& pending : call.pending_requests()) {
+    if (pending.node == replier) continue;
+    wire::StageRequest& request = *request_.mutable_stage_request();
+    request.clear_payload();
+    request.clear_forward_hop();
+    request.set_is_cancellation(true);
+    router_.detector_.Send(pending.node, request_);
+    request.set_is_cancellation(false);
+  }
 }
 
 // The traces of such passes are the largest, and would otherwise stay until the attempt ends.

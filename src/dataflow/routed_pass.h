@@ -83,6 +83,7 @@ class RoutedPass {
   // Call it after each reply.
   void ScheduleHedges();
   void AddHopDuration(bool is_hedge_reply);
+  void CancelOtherRequests(const HedgedCall& call, NodeId replier);
   void CancelTraces();
   void HandleRefusal(NodeId server, std::string_view error);
   TimePoint Advance();

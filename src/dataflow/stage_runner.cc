@@ -34,6 +34,7 @@ void StageRunner::HandleRequest(NodeId router, wire::StageRequest& request,
   const StageTask::Key key(router, request.pass_id(), request.stage_index());
   if (request.is_cancellation()) {
     traces_.erase(key);
+    queue_.CancelTask(key, request.is_backward());
     return;
   }
   if (!context) return SendReply(key, request.is_backward(), absl::UnavailableError(""));

@@ -74,6 +74,15 @@ void TaskQueue::Insert(wire::PassClass pass_class, StageTask task) {
   threads_.WakeWorkers(1);
 }
 
+void TaskQueue::CancelTask(const StageTask::Key& key, bool is_backward) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(entries_[wire::TRAINING], [&](const Entry& entry) {
+    // Merged sums could not be taken back.
+    return entry.task.key == key && entry.task.is_backward == is_backward &&
+           entry.running_count == 0 && (!is_backward || entry.task.retained_task_id);
+  });
+}
+
 void TaskQueue::SetOverdueWork(OverdueWork overdue) {
   overdue_work_.store(overdue, std::memory_order_relaxed);
 }

@@ -35,6 +35,8 @@ class TaskQueue {
   uint64_t training_slice_count() const { return training_slice_count_; }
 
   void Insert(wire::PassClass pass_class, StageTask task);
+  // Drops the training request with `key`, unless a thread is computing it.
+  void CancelTask(const StageTask::Key& key, bool is_backward);
   // See SliceScheduler.
   void SetOverdueWork(OverdueWork overdue);
   // Returns false if the class has no work for the node's thread. All threads drop the tasks that

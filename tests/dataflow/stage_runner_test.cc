@@ -133,6 +133,21 @@ TEST_F(StageRunnerTest, CancellationReleasesATraceAndIsNotAnswered) {
   EXPECT_EQ(version_handle_.use_count(), 1);
 }
 
+TEST_F(StageRunnerTest, CancellationDropsAQueuedRequestUnlessItsSumsAreMerged) {
+  for (const bool is_retained : {true, false}) {
+    auto [forward, backward] = RunForwardHop();
+    backward.set_is_retained(is_retained);
+    forward.set_pass_id(1);
+    for (wire::StageRequest request : {forward, backward}) {
+      SubmitRequest(request);
+      request.set_is_cancellation(true);
+      SubmitRequest(request);
+    }
+    EXPECT_EQ(ComputeReplies().size(), is_retained ? 0 : 1);
+    EXPECT_EQ(gradients_->backward_count, is_retained ? 0 : 1);
+  }
+}
+
 TEST_F(StageRunnerTest, AnswersAResentForwardRequestFromItsTrace) {
   const wire::StageRequest forward = MakeRequest(MakePass(/*is_training=*/true), wire::TRAINING);
   SubmitRequest(forward);
