@@ -108,6 +108,16 @@ void AttemptDriver::ProbeAwaitedServers() {
     late_servers_.ProbeServers(contributors, start_time_);
   }
   late_servers_.ProbeServers(passes_.ListBusyRouters(), start_time_);
+  // A late server's substitutes may have failed with it.
+  const runtime::Topology& topology = environment_.topology();
+  runtime::ServerSet substitutes;
+  for (const NodeId server : late_servers_.late_servers().ListServers()) {
+    for (const NodeId member :
+         plan_.view.ListGroupMembers(topology, topology.GetPartition(server))) {
+      substitutes.Insert(member);
+    }
+  }
+  late_servers_.ProbeServers(substitutes.ListServers(), start_time_);
   // The routers of a large cluster hedge their requests long before a probe would be due.
   if (!preparation_ && LateServerDetector::GetProbeInterval(plan_.routers.size()) <
                            environment_.tuning().pause_timeout) {
