@@ -10,6 +10,7 @@ hardly changes, and leaves a slow server a third of its share. On [noisy hosts](
 `TrainerSelector` suspends a trainer whose tail delay is over twice its group's median plus 10 ms. It then gets no passes, so it is no owner, and it routes nothing.
 
 - **The load decides too.** With `W` as the group's busy time in a step, going from `n + 1` trainers to `n` adds `W / n / (n + 1)`. A smaller delay is accepted.
+  That assumed an even spread, and the limit [is now](retained-passes.md#measurements) `W / (n + 1)`.
 - **Probes measure suspended servers**, and only those, so a quiet cluster sends no new message. `ProcessProbe` already existed. Reports of preparations would not do:
   they blame only a group's last member, and a step need not wait for them.
 - A server resumes at the median plus 10 ms. The lower limit is needed because probes find fewer stalls than passes do.
