@@ -59,7 +59,7 @@ had kept [0.20 and 0.26](noisy-hosts.md). That is one run, and its control phase
 
 - A server is suspended after two to three seconds of delays, and resumes about eight seconds after its last. Random pauses cannot be predicted, so they cost as much as before.
 - A group's only trainer is never suspended, and a group whose trainers are mostly slow has a slow median.
-- Owners are not ranked among the selected trainers.
+- Owners are [chosen by their share of the passes](second-half.md#slow-hosts), and not by their tail delay.
 
 ## Together with the sizing of steps, on real processes
 

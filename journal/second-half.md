@@ -43,6 +43,20 @@ Sizing them for the threads that took part in the last one lowered the p99 of th
 
 A record costs 46 to 53 ns to prepare, and the profile is flat: stores, copies of lines, hashes, new values and dirty bits each take a tenth to a fifth. We found no cheap gain.
 
+## Slow hosts
+
+On machines, a host with 20% of steal time ran at about half speed. We added that to the simulation for these runs only: 17% of the servers were 2.5 times slower.
+Noisy hosts, 160,000 rows a second offered, seeds 2 and 3, 8 + 5 s:
+
+| | Thousand rows a second | Deltas, ms | Preparation, ms |
+|---|---|---|---|
+| Every contributor owns a shard | 70, 96 | 99, 119 | 111, 88 |
+| The same, and weights that add a trainer's tail delay to its busy time (not kept) | 64, 102 | 101, 98 | 122, 138 |
+| Only contributors with two thirds of the median's passes own one (chosen) | 79, 114 | 96, 66 | 95, 108 |
+
+Two seeds do not establish that gain. The rule also keeps a suspended server that has answered one hedge from owning a shard. A slow contributor still delays
+the commit by its preparation.
+
 ## Not built
 
 - **Passes on a prepared state.** They need the preparation, so only the commit would overlap: 5 to 11 ms of a large step. The next step's batches would also have to be

@@ -6,6 +6,17 @@
 #include "training/commit_quorum.h"
 
 namespace neurocut::training {
+namespace {
+
+// `backward_counts` descend. A contributor with far fewer passes than the median is slow, or has
+// only answered hedges, and an equal shard would delay its whole group.
+uint32_t CountOwners(const google::protobuf::RepeatedField<uint32_t>& backward_counts) {
+  const uint64_t median = backward_counts[(backward_counts.size() - 1) / 2];
+  return std::ranges::count_if(backward_counts,
+                               [median](uint64_t count) { return 3 * count >= 2 * median; });
+}
+
+}  // namespace
 
 PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan& plan,
                            const wire::StateId& result, const runtime::ServerSet& next_view,
@@ -46,8 +57,8 @@ PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan&
       prepare.add_retained_tasks()->mutable_ids()->Assign(task_ids.begin(), task_ids.end());
       contributors_.Insert(server);
     }
-    prepare.set_owner_count(std::min<uint32_t>(prepare.backward_counts_size(),
-                                               environment.tuning().steps.max_owner_count));
+    prepare.set_owner_count(std::min(CountOwners(prepare.backward_counts()),
+                                     environment.tuning().steps.max_owner_count));
     prepare.set_joiner_count(std::ranges::count_if(members, is_joiner));
     prepare.set_is_result_held(!plan.held_versions.empty() &&
                                plan.held_versions[partition] >= Version(result.version()));
