@@ -12,3 +12,31 @@ The simulation has also been wrong before, by a factor of two ([many-machines.md
 A smaller cluster cannot answer these. A step waits for the slowest of its servers, a score for the slowest of 40 partitions, and the network of clusters
 of up to 256 machines stalls all of them at once every 2 s. So the cluster has 400 one-core servers, 16 gateways and 5 controllers of three cores, and 16 load machines,
 as in the earlier runs. The first run is short, and only directs the remaining work.
+
+## First run
+
+fa73c831 with the retained passes of d196dfb1, with default settings, TLS and tokens. 68 servers lost over 10% of their time to their hosts, and the median gateway 37% of a core.
+Each row is one run, in this order. The 4x run left a backlog, and its clients still resent batches during the next two rows. `verify` was not run, since some batches had no outcome.
+
+| Scores and rows a second | Seconds | Score p50 / p99, ms | Worst window's misses | Rows trained a second |
+|---|---|---|---|---|
+| 1x | 20 | 23 / 60 | 2.7% | 40,000 |
+| 4x, with both pauses | 30 | 39 / 180 | 44% | 73,000 |
+| 2x | 20 | 40 / 197 | 38% | 35,000 |
+| 400 and 300,000 | 15 | 30 / 983 | 23% | 20,000 |
+| 400 and 110,000 | 15 | 29 / 152 | 22% | 64,000 |
+| 400 and 80,000 | 18 | 26 / 152 | 15% | 53,000 |
+
+- No sampled attempt was discarded, and the view hardly changed. So evictions no longer limit training, as they did in e6a0ecc.
+- A step of 30,000 to 50,000 rows took 680 ms: 560 for its passes, 27 for gradients, 40 for deltas, 70 to prepare and 11 to commit. The passes waited 250 to 300 ms for single forward replies.
+- Reading rows took 15 ms. The simulation's 59 ms were wrong.
+- We sampled three trainers' bytes and CPU time every 25 ms. Two of them were done about 270 ms into the passes, and one then idled for 225 ms. The third, of a last-stage group that the trace
+  blamed, went on working. The same two or three groups were blamed for minutes. We first suspected a timeout of about 250 ms, but the samples look like work on slow hosts.
+- The tunnel takes about as much CPU time as the process, and steal time falls on the busy periods. So a server's own busy time understates a slow host several times.
+- A gateway sent 7,000 packets a second at any load, and 58 MB a second at 4x. Its slow scores mostly waited for a hop's *first* reply, which points to its own host.
+- The load generator resent refused batches at once, thousands of times a second. That probably caused the score p99 of 1 s at only 400 scores a second.
+
+## The question for the second run
+
+Since then, training requests are hedged after their hop's median reply, fewer trainers are suspended, gradients go around stalled links, and requests are a tenth smaller. The simulation predicted
+the first run badly, so: do these remove the wait for forward replies on real hosts? And since the first run's hosts were worse than any before, how does e6a0ecc do on the *same* machines?
