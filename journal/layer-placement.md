@@ -78,5 +78,7 @@ One more machine made the cluster much slower.
 | Up to half of the groups may lose one replica | Built first. 136 servers gave 70 partitions, four of them without a spare, which is a high price for 3% of memory |
 | Before that, the cut may lower the memory slack from 30% to 25% (chosen) | 136 servers give 68 partitions by layer, with two replicas each |
 
-A replica is still traded where the limit of 4.1 billion parameters binds: 80 servers of 64 GB give 41 partitions, two of them without a
-spare. `init` says so, and names the 82 servers that cure it. `--replicas 2` keeps the spares, and `init` then warns of the 120 requests.
+Slack does not help where the limit of 4.1 billion parameters binds. There the planner at first still traded a last spare: 80 servers of 64 GB
+gave 41 partitions, two of them with one replica, and a warning. That was a wrong default, because one paused server then stops the service.
+Now only a third replica is traded, so 120 servers give 41 groups of two or three. 80 servers give 40 x 2 with a slice of every layer, and
+`init` warns of the 120 requests; 82 servers give the layer cut.

@@ -1,1 +1,1 @@
-neurocut_add_library(plan neurocut_model ${METIS_LIBRARY})
+neurocut_add_library(plan neurocut_engine neurocut_model ${METIS_LIBRARY})

@@ -46,8 +46,10 @@ ModelProfile ProfileNetwork(const model::Network& network, std::filesystem::path
   const StageGraph stages(settings, MakeUniformAssignment(network, 2));
   for (uint32_t index = 0; index < settings.layers.size(); ++index) {
     const model::LayerSettings& layer = settings.layers[index];
+    const double neuron_count = layer.size();
     profile.layers.push_back(
-        {{static_cast<double>(layer.size())}, stages.GetRoute(index).stage_index});
+        {{.neuron_count = neuron_count, .hidden_neuron_count = index == 0 ? 0 : neuron_count},
+         stages.GetRoute(index).stage_index});
     boundaries.push_back(layer.begin);
   }
   std::ranges::sort(boundaries);

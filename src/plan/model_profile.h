@@ -12,15 +12,17 @@ namespace neurocut::plan {
 // Of a set of neurons. Fractional, because it may be one partition's share of a layer.
 struct ModelSize {
   double neuron_count = 0;
-  double connection_count = 0;  // Incoming.
-  double visit_count = 0;       // Of those connections, by a typical row.
+  double connection_count = 0;     // Incoming.
+  double visit_count = 0;          // Of those connections, by a typical row.
+  double hidden_neuron_count = 0;  // Of neuron_count, those that are not inputs.
 
   ModelSize operator+(ModelSize other) const {
     return {neuron_count + other.neuron_count, connection_count + other.connection_count,
-            visit_count + other.visit_count};
+            visit_count + other.visit_count, hidden_neuron_count + other.hidden_neuron_count};
   }
   ModelSize operator/(double divisor) const {
-    return {neuron_count / divisor, connection_count / divisor, visit_count / divisor};
+    return {neuron_count / divisor, connection_count / divisor, visit_count / divisor,
+            hidden_neuron_count / divisor};
   }
 };
 

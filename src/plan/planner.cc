@@ -29,9 +29,11 @@ constexpr double kMessageCost = 1500;
 
 Status CheckPartitionCount(ModelSize model, uint32_t partition_count) {
   if (partition_count >= GetMinPartitionCount(model)) return OkStatus();
-  return MakeError(
-      kInvalid, "the model needs at least {} partitions, not {}: one holds at most {} parameters",
-      GetMinPartitionCount(model), partition_count, kMaxParametersPerPartition);
+  return MakeError(kInvalid,
+                   "the model needs at least {} partitions, not {}: one holds at most {} "
+                   "parameters and {} hidden neurons",
+                   GetMinPartitionCount(model), partition_count, kMaxParametersPerPartition,
+                   kMaxHiddenNeuronsPerPartition);
 }
 
 // Returns `server_count` if the model needs more.
@@ -45,13 +47,14 @@ uint32_t ChoosePartitionCount(const ModelProfile& model, uint32_t server_count,
   }
   // A slice of every layer multiplies the requests of a pass by its stages. To avoid that, a layer
   // cut takes more partitions, then some slack, and last a replica of up to half of the groups.
+  // It never takes a group's last spare, since one paused server would then stop the service.
   const uint32_t replica_count = std::min(kPreferredMinReplicaCount, server_count / min_count);
   const uint32_t max_count = server_count / replica_count;
   for (uint32_t count = min_count; count <= max_count; ++count) {
     if (FindLayerCut(model, count, max_server_bytes)) return count;
   }
   const uint32_t max_uneven_count =
-      std::min(server_count, 2 * server_count / (2 * replica_count - 1));
+      replica_count > 2 ? 2 * server_count / (2 * replica_count - 1) : max_count;
   for (uint32_t count = max_count; count <= max_uneven_count; ++count) {
     if (FindLayerCut(model, count, server_bytes / kLayerCutSlackFactor)) return count;
   }

@@ -5,6 +5,7 @@
 
 #include "base/cgroup_limits.h"
 #include "base/files.h"
+#include "engine/cell_store.h"
 
 namespace neurocut::plan {
 namespace {
@@ -29,8 +30,13 @@ std::optional<uint64_t> ReadNumber(const char* path, std::string_view prefix) {
 
 }  // namespace
 
+const uint64_t kMaxHiddenNeuronsPerPartition = engine::CellStore::kMaxHiddenNeuronCount * 98 / 100;
+
 uint32_t GetMinPartitionCount(ModelSize model) {
-  return static_cast<uint32_t>(CountParameters(model) / kMaxParametersPerPartition) + 1;
+  return static_cast<uint32_t>(
+             std::max(CountParameters(model) / kMaxParametersPerPartition,
+                      model.hidden_neuron_count / kMaxHiddenNeuronsPerPartition)) +
+         1;
 }
 
 std::vector<ModelSize> ListPartitionSizes(const ModelProfile& model,
@@ -64,6 +70,7 @@ uint64_t EstimateLargestServerBytes(const ModelProfile& model,
 
 bool FitsServer(ModelSize partition, ModelSize model, uint64_t max_server_bytes) {
   return CountParameters(partition) < kMaxParametersPerPartition &&
+         partition.hidden_neuron_count < kMaxHiddenNeuronsPerPartition &&
          EstimateServerBytes(partition, model) <= max_server_bytes;
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "base/random.h"
+#include "engine/cell_store.h"
 #include "model/load_network.h"
 #include "plan/gateway_count.h"
 #include "plan/layer_cut.h"
@@ -34,7 +35,7 @@ std::unique_ptr<model::Network> MakeStandIn(uint32_t dense_neuron_count) {
 ModelProfile MakeChain(const std::vector<double>& connection_counts) {
   ModelProfile profile{{{.size = {.neuron_count = 1}}}};
   for (uint32_t stage = 0; const double count : connection_counts) {
-    profile.layers.push_back({{1, count}, stage++});
+    profile.layers.push_back({{1, count, 0, 1}, stage++});
   }
   return profile;
 }
@@ -86,6 +87,34 @@ TEST(PlannerTest, SlicesAHugeModelWithoutConnections) {
   EXPECT_THAT(ListSliceCounts(AssignLayers(ProfileNetwork(*network), 5)), ElementsAre(5));
 }
 
+TEST(PlannerTest, NoPartitionExceedsTheHiddenNeuronLimit) {
+  // The parameters and the memory alone would allow one partition.
+  const auto network = model::ParseGeneratedNetwork(
+                           "network = {neurons = 1_000_000_000, layer_shares = [0.4, 0.3, 0.3], "
+                           "fan_out = 1, dense_neurons = 0}")
+                           .value();
+  const ModelProfile profile = ProfileNetwork(*network);
+  EXPECT_NEAR(profile.GetTotalSize().hidden_neuron_count, 6e8, 2);
+  constexpr uint64_t kMemoryBytes = 999 * kGigabyte;
+  for (const StatusOr<Placement>& placement :
+       {PlanCluster(profile, 3, kMemoryBytes, {}), PlanCluster(profile, 24, kMemoryBytes, {}),
+        PlanCluster(profile, 24, kMemoryBytes, {.partition_count = 3}),
+        PlanLocalCluster(profile, {}, {}, kMemoryBytes, 2)}) {
+    ASSERT_TRUE(placement.ok()) << DescribeLayout(placement);
+    for (const ModelSize size : ListPartitionSizes(profile, placement->assignment)) {
+      EXPECT_LE(size.hidden_neuron_count, engine::CellStore::kMaxHiddenNeuronCount);
+    }
+  }
+  for (const StatusOr<Placement>& placement :
+       {PlanCluster(profile, 2, kMemoryBytes, {}),
+        PlanCluster(profile, 24, kMemoryBytes, {.partition_count = 2}),
+        PlanCluster(profile, 24, kMemoryBytes, {.replica_count = 12}),
+        PlanLocalCluster(profile, {}, {.partition_count = 2}, kMemoryBytes, 2)}) {
+    EXPECT_THAT(DescribeLayout(placement), testing::AllOf(HasSubstr("at least 3 partitions, not 2"),
+                                                          HasSubstr("hidden neurons")));
+  }
+}
+
 TEST(PlannerTest, ADeepNetworkGetsRunsOfWholeLayers) {
   const model::LayerAssignment assignment = AssignLayers(MakeChain(std::vector(120, 1e6)), 4);
   EXPECT_THAT(ListSliceCounts(assignment), Each(1));
@@ -114,7 +143,8 @@ TEST(PlannerTest, AnyModelGetsAValidPlacementThatFitsAndUsesEveryServer) {
     if (!placement.ok()) continue;
     ASSERT_TRUE(placement->assignment.Validate(profile.layers.size()).ok());
     EXPECT_EQ(placement->CountServers(), server_count);
-    // Only a layer cut that fits in no other way may cost slack, or half of the groups one replica.
+    // Only a layer cut that fits in no other way may cost slack, or half of the groups their third
+    // replica. It never costs the second one.
     const uint32_t partition_count = placement->partition_count();
     const bool needs_slack = !FindLayerCut(profile, partition_count, server_bytes / 1.3) &&
                              FindLayerCut(profile, partition_count, server_bytes / 1.25);
@@ -122,7 +152,7 @@ TEST(PlannerTest, AnyModelGetsAValidPlacementThatFitsAndUsesEveryServer) {
     for (const uint32_t replica_count : {2, 3}) {
       if (!fits_evenly(server_count / replica_count)) continue;
       const std::vector<uint32_t>& counts = placement->replica_counts;
-      EXPECT_GE(std::ranges::min(counts), replica_count - 1);
+      EXPECT_GE(std::ranges::min(counts), 2) << iteration;
       const size_t reduced_count = std::ranges::count(counts, replica_count - 1);
       EXPECT_LE(2 * reduced_count, counts.size());
       if (reduced_count == 0) continue;
@@ -171,9 +201,16 @@ TEST_F(SizingTest, LayerCutUsesMemorySlackBeforeItCostsAReplica) {
   }
 }
 
+TEST_F(SizingTest, FullNetworkOn136ServersIsCutByLayerWithTwoReplicas) {
+  const StatusOr<Placement> placement = PlanCluster(full_, 136, 32 * kGigabyte, {});
+  ASSERT_EQ(DescribeLayout(placement), "68 x 2");
+  EXPECT_EQ(placement->assignment, FindLayerCut(full_, 68, 32 * kGigabyte / 1.25));
+}
+
 // Here the parameters of one partition are the limit, and they have no slack.
-TEST_F(SizingTest, LayerCutCostsAReplicaIfNothingElseFits) {
-  EXPECT_EQ(DescribeLayout(PlanCluster(full_, 80, 64 * kGigabyte, {})), "41 x 1-2");
+TEST_F(SizingTest, LayerCutMayCostTheThirdReplicaButNeverTheSecond) {
+  EXPECT_EQ(DescribeLayout(PlanCluster(full_, 80, 64 * kGigabyte, {})), "40 x 2");
+  EXPECT_EQ(DescribeLayout(PlanCluster(full_, 81, 64 * kGigabyte, {})), "40 x 2-3");
   EXPECT_EQ(DescribeLayout(PlanCluster(full_, 82, 64 * kGigabyte, {})), "41 x 2");
   EXPECT_EQ(DescribeLayout(PlanCluster(full_, 120, 64 * kGigabyte, {})), "41 x 2-3");
 }
