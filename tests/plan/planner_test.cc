@@ -128,16 +128,22 @@ TEST(PlannerTest, MinorStagesGetNoPartitionOfTheirOwn) {
 
 TEST(PlannerTest, AnyModelGetsAValidPlacementThatFitsAndUsesEveryServer) {
   Random random(1);
-  for (int iteration = 0; iteration < 500; ++iteration) {
+  for (int iteration = 0; iteration < 700; ++iteration) {
     std::vector<double> sizes(random.DrawBelow(iteration % 2 == 0 ? 5 : 200));
     for (double& count : sizes) count = std::pow(2, random.DrawBelow(33));
     const ModelProfile profile = MakeChain(sizes);
     const ModelSize size = profile.GetTotalSize();
-    const uint32_t server_count = 1 + random.DrawBelow(500);
+    uint32_t server_count = 1 + random.DrawBelow(500);
     const uint64_t server_bytes = (1 + random.DrawBelow(64)) * kGigabyte;
     const auto fits_evenly = [&](uint32_t partition_count) {
       return partition_count > 0 && FitsServer(size / partition_count, size, server_bytes / 1.3);
     };
+    if (iteration >= 500) {
+      // Random counts rarely reach the boundary: just enough servers for two even replicas.
+      uint32_t min_partition_count = 1;
+      while (min_partition_count < 250 && !fits_evenly(min_partition_count)) ++min_partition_count;
+      server_count = 2 * min_partition_count + random.DrawBelow(2);
+    }
     const StatusOr<Placement> placement = PlanCluster(profile, server_count, server_bytes, {});
     ASSERT_EQ(placement.ok(), fits_evenly(server_count)) << iteration;
     if (!placement.ok()) continue;
