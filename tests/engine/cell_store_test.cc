@@ -38,5 +38,25 @@ TEST(CellStoreTest, KeepsEveryNeuronIdAndTheHighestTargetBesideTheChecksums) {
   }
 }
 
+// The expected syndrome is not 0. A line's earlier contents have their own valid checksum.
+TEST(CellStoreTest, KnownIssueLostWriteOfAWholeLinePassesTheChecksum) {
+  CellStore store;
+  store.layer_offsets = {0, 1, 2};
+  store.connection_count = kCellsPerLine;
+  store.AppendCells(kCellsPerLine);
+  for (ParameterIndex index = 0; index < kCellsPerLine; ++index) {
+    store.InitializeConnection(index, /*target=*/1, /*weight=*/1);
+  }
+  ThreadPool threads(1);
+  store.ComputeChecksums(threads);
+
+  const CellLine earlier_line = store.GetLine(0);
+  store.SetValue(0, 2);
+  ASSERT_EQ(store.GetValue(0), 2);
+  store.lines[0] = earlier_line;
+  ASSERT_EQ(store.GetValue(0), 1);
+  EXPECT_EQ(store.ComputeSyndromes(0, store.cell_count()), 0);
+}
+
 }  // namespace
 }  // namespace neurocut::engine
