@@ -133,3 +133,43 @@ Wiping and restarting all machines within a few seconds of each other stopped th
 reported lost commits, as designed. Stop every node before wiping any.
 
 `init` numbers servers in the order of their host names. A range of hosts is therefore no random draw: the first half held nearly all scorers.
+
+## Results of fbbaf70 and e6a0ecc
+
+The placement has 22, 13 and 5 partitions for the three stages, with 9, 10 or 11, and 14 replicas. Five controllers and 16
+gateways have three cores each. Each row is one run of fbbaf70, in this order on one cluster, and `verify` passed on all.
+That commit lacks [forwarding](../docs/performance.md#slow-gateways) and the present admission control.
+
+| Load | Seconds | Score p50 / p99, ms | Worst window's misses | Training rows a second | Acknowledgement p99 | Longest version gap | Failed gates |
+|---|---|---|---|---|---|---|---|
+| 1x | 15 | 22 / 46 | 0.6% | 42,000 | 1.3 s | 0.68 s | |
+| 2x | 15 | 23 / 44 | 0.3% | 82,000 | 1.2 s | 0.62 s | |
+| 4x | 15 | 27 / 57 | 3.0% | 136,000 | 13.6 s | 0.54 s | 1, 2 |
+| 2x, with both pauses | 123, then stopped | 22 / 55 | 3.4% | 81,000 | 1.7 s | 0.84 s | 1 |
+| 1x | 50, then stopped | 22 / 54 | 3.2% | 39,000 | 1.3 s | 0.74 s | 1 |
+| 200,000 scores a second alone | 8 | 43% refused | 89% | | | 0.13 s | 1 |
+| 300,000 scores a second alone | 7 | 57% refused | 88% | | | 0.13 s | 1 |
+| 150,000 training rows a second alone | 12 | | | 119,000 | 13.6 s | 0.62 s | 2 |
+
+Gate 5 does not apply to runs this short, but its margin is thin: logistic regression had a 0.1% lower log loss at 4x and in the run with faults.
+
+Medians for each role at 4x:
+
+| Role | Machine, % of a core | Process, % of a core | MB a second sent | Packets a second sent |
+|---|---|---|---|---|
+| Scorer | 34 | 17 | 1 | 540 |
+| Trainer | 40 | 20 | 8 | 990 |
+| Gateway | 147 | 55 | 54 | 6,900 |
+| Controller | 170 | 47 | 5 | 5,300 |
+
+Misses come from the gateways whose hosts are busiest. Training waits for each step's slowest trainer, and for single links that
+stall for 200 to 380 ms.
+
+On another set of machines, where 42 servers and five gateways lost over 10% of their time to their hosts, e6a0ecc did far worse with the same placement.
+Each row is one run, without `verify`.
+
+| Load | Seconds | Score p50 / p99, ms | Worst window's misses | Training rows a second |
+|---|---|---|---|---|
+| 1x | 45 | 22 / 51 | 3.7% | 30,000 |
+| 2x, with both pauses | 60 | 27 / 61 | 6.7% | 21,000 |
+| 100,000 scores a second alone | 15 | 32 / 119 | 11.6% | |

@@ -40,3 +40,30 @@ Each row is one run, in this order. The 4x run left a backlog, and its clients s
 
 Since then, training requests are hedged after their hop's median reply, fewer trainers are suspended, gradients go around stalled links, and requests are a tenth smaller. The simulation predicted
 the first run badly, so: do these remove the wait for forward replies on real hosts? And since the first run's hosts were worse than any before, how does e6a0ecc do on the *same* machines?
+
+## Second run
+
+[docs/performance.md](../docs/performance.md#400-servers) has the table. These hosts were better: 12 to 35 servers lost over 10% of their time, and the median gateway 9% to 19% of a core.
+So the two runs do not show what the changes between them gained. Each load ran once, 1fa192af first and then e6a0ecc, and not alternately.
+
+| ms for each prepared attempt | 2x | 4x |
+|---|---|---|
+| Rows | 17,000 | 86,000 |
+| Passes | 142 | 401 |
+| Of those, waiting for one controller's rows; one forward reply; one backward reply | 13; 20; 11 | 29; 89; 12 |
+| Gradients; deltas | 12; 19 | 20; 27 |
+| Preparation; commit | 21; 15 | 55; 21 |
+
+- **Training held 4x for 20 s**, with no discarded attempt. On the same machines, e6a0ecc's acknowledgement p99 was three times as long at 1x and 2x, and failed gate 2. We did not run it at 4x.
+- From 2x to 4x, a row added 4.6 us to a step, and about 130 ms were fixed. Steps of 600 ms then hold about 170,000 rows a second, so 4x is near the limit.
+  240,000 needs a cheaper row or stages that overlap: the median server's process used a fifth of its core.
+- The same training load **without** scores reached only 96,000. At its start, over a dozen servers left the view within a second, most for a link that seemed broken, and four attempts were discarded.
+  It was the cluster's first load of that size, so new links between routers are a possible cause, and a stall of the network is another. We did not find out. `link_timeout` still evicts.
+- **Scores did not clearly gain.** At 1x, the worst window had 1.2% misses against 1.8%. At 2x it had 3.8% against 1.4%, while the median gateway lost 17% of a core against 10%.
+  Of four sampled gateways, the one that lost 1.5 of its three cores had 3% of its traced scores over 50 ms, although it forwarded nearly all. The others had at most 0.2%.
+  Forwarding cannot hide the two crossings of a gateway's own host.
+- Clients saw more misses than the gateways' traces, which start only when the HTTP thread has read a request.
+- The gateways sent 283 and 545 MB a second at 1x and 2x, against 239 and 451. We expected a tenth less from the smaller requests. Earlier hedges and more forwarding are the likely cause.
+- At 400 scores a second beside full training, the p99 was over 120 ms on both clusters. A wrong guess of the first run was that resent batches explained all of it.
+
+Not tried: a cut at a deadline, staggered passes, weights from the routers' view of a trainer, training on idle scorers, fewer and larger gateways, and hedging in clients.
