@@ -68,10 +68,11 @@ TEST(EtcdConsensusTest, FirstStartWaitsForAllControllers) {
 
 TEST(EtcdConsensusTest, FirstWriteWaitsForAllMembers) {
   TestCluster cluster(3);
-  for (const uint32_t index : {0, 1}) cluster.Start(index);
+  // Written before any controller forks: a child that holds the file open makes execve fail.
   const fs::path script = cluster.root() / "etcd";
   std::ofstream(script) << "#!/bin/sh\necho 'etcd Version: 3.4.23'\n";
   fs::permissions(script, fs::perms::owner_all);
+  for (const uint32_t index : {0, 1}) cluster.Start(index);
   cluster.options().etcd_binary = script;
   cluster.Start(2);
   EXPECT_THAT(cluster.Read(0), FieldsAre(0, ""));
