@@ -66,4 +66,7 @@ So the two runs do not show what the changes between them gained. Each load ran 
 - The gateways sent 283 and 545 MB a second at 1x and 2x, against 239 and 451. We expected a tenth less from the smaller requests. Earlier hedges and more forwarding are the likely cause.
 - At 400 scores a second beside full training, the p99 was over 120 ms on both clusters. A wrong guess of the first run was that resent batches explained all of it.
 
+`verify` passed on all four runs of 1fa192af: 5.5 million scores and 12 million training rows. Logistic regression had the lower log loss in the two runs with the largest steps:
+0.1051 against 0.1066, and 0.0854 against 0.0857. The runs are too short for gate 5, but larger steps may be what fails it at 4x.
+
 Not tried: a cut at a deadline, staggered passes, weights from the routers' view of a trainer, training on idle scorers, fewer and larger gateways, and hedging in clients.

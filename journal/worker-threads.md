@@ -74,3 +74,25 @@ those slices the thread handles messages, scores and checkpoints. Preparation as
 The score p50 at 1x was then half as much again as the release's. A pass visits three stages in turn, each on a few threads, and the
 next pass starts after a share of that time. Seven threads gave 9 ms, four 10 ms, and three 11 to 13 ms.
 A [shorter interval](pass-interval.md) halved it.
+
+## The comparison with 69dee94
+
+These are short runs without pauses. The release, 69dee94, and e5c6fe5 alternated three times on an otherwise idle
+32-core AMD EPYC machine, which also ran the load. The release had its best known thread counts, and e5c6fe5 its defaults. Cells list the
+three runs in order. `verify` did not run on them; it last passed on this benchmark with 283360f.
+
+```sh
+UP_OPTIONS='--threads 4 --gateway-threads 3' bench/one-machine RELEASE_CHECKOUT 1 1.125 1.25 1.5
+bench/one-machine . 1 1.8
+```
+
+| Stand-in, 4 x 3, 8 s for each load | Release | e5c6fe5 |
+|---|---|---|
+| Highest load within gates 1 and 2 | 1.125x, 1.125x, 1.25x | 1.8x, 1.8x, 1.8x |
+| Score p99 at that load, ms | 24, 15, 17 | 47, 35, 42 |
+| Score p50 at 1x, ms | 7.9, 7.9, 8.1 | 5.8, 5.8, 5.9 |
+| Score p99 at 1x, ms | 13.1, 14.1, 14.1 | 16.4, 16.1, 17.9 |
+
+**The p99 at 1x is higher than the release's.** The release's first two rows are from an earlier series, against 283360f.
+That commit failed both gates at 2x, while a quarter of the cores stayed idle, and e5c6fe5 did not run above 1.8x.
+[pass-interval.md](pass-interval.md) has the variants of the pass interval.
