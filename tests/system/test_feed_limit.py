@@ -71,6 +71,32 @@ def test_runs_within_the_limits_do_not_multiply_false_declines(
     assert count_false_declines() <= max_decline_count
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="both feeds are exempt from the token bucket"
+)
+@pytest.mark.parametrize(("positive_count", "negative_count"), [(90, 10), (5, 0)])
+def test_feeds_that_the_bucket_exempts_do_not_multiply_false_declines(
+    trained_cluster, positive_count, negative_count
+):
+    gateway = trained_cluster.get_gateway()
+    good_transactions = select_transactions(make_labelled_rows(2, 2000), 0)
+
+    def count_false_declines():
+        return sum(score > 0.5 for score in gateway.score_rows(good_transactions)["scores"])
+
+    max_decline_count = 2 * count_false_declines() + len(good_transactions) // 200
+    period_rows = make_labelled_rows(3, 40_000)
+    transactions = [iter(select_transactions(period_rows, label)) for label in (0, 1)]
+    for index in range(900 // positive_count):
+        batches = {f"job-{index}": [1] * positive_count + [0] * negative_count, "live": [0] * 2}
+        for producer_id, labels in batches.items():
+            rows = [next(transactions[label]) for label in labels]
+            batch = {"producer_id": producer_id, "sequence": index, "transactions": rows}
+            gateway.send_until_decided("/v1/train", batch | {"labels": labels})
+    if (decline_count := count_false_declines()) > max_decline_count:
+        pytest.fail(f"{decline_count} false declines; expected at most {max_decline_count}")
+
+
 def test_train_refuses_a_short_file_of_chargebacks_and_takes_an_attack_wave(
     trained_cluster, tmp_path
 ):
