@@ -40,6 +40,12 @@ A run that skipped rows by id or statement gives no such proof, because the skip
   The cost is a second page entry, so 4.2 million long ids are remembered. Rejected: a key of the prefix alone refuses `...440` after `...441`, and makes a lookup visit every id of a 24-digit counter.
   In a 16-digit counter every tenth id looks rounded and neighbours may have equal values, so an id beside its neighbours counts as exact.
   The rule on the column stays: a spreadsheet that rounds the id also rounds a 19-digit customer field in every row, and then no key matches.
+- A copy with a few ids rounded to float64 was learned again, since `411122223333444157` becomes `411122223333444160`, and no column rule can tell: an id with 22 zero bits is a float64 too.
+  An id from 2^53 on now has a third key, of its nearest float64 and the values. Its content says which text of that float64 the id is: exact (Python), shortest (JavaScript), 17 digits (C), or none.
+  One bit would not do, because JavaScript also changes an id that is a float64. Any two contents conflict, so a row costs three more queries, and 2.1 to 2.8 million such ids are remembered.
+  pandas' CSV parser misses the nearest float64 by a few units in the last place. A tolerance would multiply the queries and the refusals, so its result is computed, and gets a fourth key where it differs.
+  A counter is exempt only where the ids of one float64 have no gap, since a rounded id leaves one. Two events with equal label, fields and time whose ids are a float64 and a near integer are refused.
+  Not found: a copy whose fields have changed too, and another parser that misses the nearest float64.
 - An empty model learned the overlap of two files of one command twice. Overlapping time ranges alone are no evidence, since part files interleave, and equal rows without a time are none either.
   An equal row with an equal time is, and so is a file that is a prefix of another. `--assume new` does not override that, because jobs beside a stream always pass it.
 - A remembered statement counted as proof, and so overrode a later statement that corrected it.

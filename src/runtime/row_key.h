@@ -10,8 +10,8 @@ namespace neurocut::runtime {
 // Controllers answer a query on the thread that commits steps.
 inline constexpr size_t kMaxQueriedRowKeyCount = 512;
 // A row whose numbers writers round in two ways has a key for each reading. An id of over 15
-// digits adds one or two to each of those (tools/file_training/rounded_ids.h).
-inline constexpr size_t kMaxKeysPerRow = 6;
+// digits adds one to four to each of those (tools/file_training/rounded_ids.h).
+inline constexpr size_t kMaxKeysPerRow = 10;
 
 // How a row compares with an earlier one. If several apply, the highest counts.
 enum class RowMatch : uint8_t {

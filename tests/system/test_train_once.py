@@ -347,18 +347,15 @@ def test_copy_with_few_rounded_ids_is_not_learned_again(trainer):
     assert re.search("lines 22 to 24: .*rounded to 15 digits", message)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only rounding to 15 digits is recognized"
-)
 def test_copy_with_few_ids_rounded_to_float64_is_not_learned_again(trainer):
     def replace_id(row_id):
         return [*ROWS[:20], ROWS[20] | {"id": str(row_id)}]
 
     long_id = 411122223333444157
     trainer.train_rows(replace_id(long_id), id_column="id")
-    trainer.train_rows(replace_id(int(float(long_id))), check=False)
-    if (row_count := trainer.count_applied_rows()) != 21:
-        pytest.fail(f"{row_count} rows were applied for 21 events")
+    message = trainer.get_refusal_of_rows(replace_id(int(float(long_id))))
+    assert re.search("line 22: .*to a float64", message)
+    assert trainer.count_applied_rows() == 21
 
 
 def test_empty_model_refuses_overlapping_files_without_ids(trainer, tmp_path):

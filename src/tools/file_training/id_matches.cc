@@ -99,7 +99,8 @@ StatusOr<std::vector<uint64_t>> IdMatcher::FetchRoundingMatches(BlockingClient& 
   for (uint64_t row = 0; row < keys_.size(); ++row) {
     for (const runtime::RowKey key : spool_.ListRoundingKeys(row)) {
       known_keys.push_back(key);
-      if (new_rows[row] && has_learned_ids) queried_keys.push_back(GetCounterpartKey(key));
+      if (!new_rows[row] || !has_learned_ids) continue;
+      std::ranges::copy(ListCounterpartKeys(key), std::back_inserter(queried_keys));
     }
   }
   // A key is queried once, because the cluster visits every row that has it.
@@ -113,7 +114,9 @@ StatusOr<std::vector<uint64_t>> IdMatcher::FetchRoundingMatches(BlockingClient& 
   }
   std::ranges::sort(known_keys);
   const auto has_counterpart = [&known_keys](runtime::RowKey key) {
-    return std::ranges::binary_search(known_keys, GetCounterpartKey(key));
+    return std::ranges::any_of(ListCounterpartKeys(key), [&](runtime::RowKey counterpart) {
+      return std::ranges::binary_search(known_keys, counterpart);
+    });
   };
   std::vector<uint64_t> rows;
   for (uint64_t row = 0; row < keys_.size(); ++row) {

@@ -1,10 +1,16 @@
 #include "tools/file_training/rounded_ids.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <charconv>
+#include <cmath>
+#include <limits>
+#include <string>
 #include <utility>
 
 #include "base/bytes.h"
@@ -18,6 +24,9 @@ constexpr uint64_t kMinPrefix = 100'000'000'000'000;
 // first count, and one for each row at the second.
 constexpr uint64_t kMinZeroCountOfFile = 4;
 constexpr uint64_t kMinZeroCountOfRun = 20;
+constexpr double kMinSharedFloat = 0x1p53;
+// The content of a float64 key is this plus the FloatFormat. That of a 15-digit key is 0 or 1.
+constexpr uint64_t kFloatKeyContent = 4;
 
 // The ids with one prefix and one suffix size.
 using IdRange = std::pair<uint64_t, uint64_t>;
@@ -27,6 +36,60 @@ IdRange GetRange(const LongId& id) { return {id.prefix, id.suffix_size}; }
 IdRange GetPreviousRange(const LongId& id) {
   if (id.prefix == kMinPrefix) return {10 * kMinPrefix - 1, id.suffix_size - 1};
   return {id.prefix - 1, id.suffix_size};
+}
+
+// Returns the integer `value` as std::to_chars rounds it for `options`, padded with zeros.
+template <typename... Options>
+std::string FormatInteger(double value, Options... options) {
+  std::array<char, std::numeric_limits<double>::max_exponent10 + 1> buffer{};
+  const auto result = std::to_chars(buffer.begin(), buffer.end(), value, options...);
+  std::string text(buffer.begin(), result.ptr);
+  if (const size_t offset = text.find('e'); offset != std::string::npos) {
+    const size_t digit_count = std::stoul(text.substr(offset + 1)) + 1;
+    text.resize(offset);
+    std::erase(text, '.');
+    text.resize(digit_count, '0');
+  }
+  return text;
+}
+
+LongId::FloatFormat FindFloatFormat(std::string_view digits, double value) {
+  using enum LongId::FloatFormat;
+  if (digits == FormatInteger(value, std::chars_format::fixed, 0)) return kExact;
+  if (digits == FormatInteger(value, std::chars_format::scientific)) return kShortest;
+  return digits == FormatInteger(value, std::chars_format::scientific, 16) ? kSeventeenDigits
+                                                                           : kNone;
+}
+
+// pandas accumulates 17 digits in a float64 and scales it, which can miss the nearest one.
+double AccumulateDigits(std::string_view digits) {
+  const std::string_view prefix = digits.substr(0, std::numeric_limits<double>::max_digits10);
+  double value = 0;
+  for (const char digit : prefix) value = 10 * value + (digit - '0');
+  return value * std::pow(10.0, static_cast<double>(digits.size() - prefix.size()));
+}
+
+// A rounded id leaves a gap at its original. So the ids with one nearest float64 count as exact if
+// they have no gap, and are part of a run of at least three consecutive integers.
+void MarkCounterIdsAsExactFloats(std::span<LongId> file_ids) {
+  absl::flat_hash_map<uint64_t, double> floats_by_id;
+  for (const LongId& id : file_ids) {
+    if (id.is_long()) floats_by_id.emplace(id.low_bits, id.nearest_float);
+  }
+  absl::flat_hash_map<double, uint64_t> run_counts;
+  for (const auto& [low_bits, nearest_float] : floats_by_id) {
+    const auto previous = floats_by_id.find(low_bits - 1);
+    if (previous == floats_by_id.end() || previous->second != nearest_float) {
+      ++run_counts[nearest_float];
+    }
+  }
+  for (LongId& id : file_ids) {
+    if (id.float_format == LongId::FloatFormat::kNone) continue;
+    const auto has_id = [&](int offset) { return floats_by_id.contains(id.low_bits + offset); };
+    const bool is_in_run = has_id(1) ? has_id(2) || has_id(-1) : has_id(-1) && has_id(-2);
+    if (is_in_run && run_counts[id.nearest_float] == 1)
+      id.float_format = LongId::FloatFormat::kNone;
+  }
 }
 
 }  // namespace
@@ -48,6 +111,14 @@ LongId LongId::Parse(std::string_view normalized_id) {
   if (value.empty()) id.suffix = Suffix::kZero;
   if (value == "1") id.suffix = Suffix::kOne;
   if (suffix.find_first_not_of('9') == std::string_view::npos) id.suffix = Suffix::kMaximum;
+  for (const char digit : digits) id.low_bits = 10 * id.low_bits + (digit - '0');
+  double number = 0;  // from_chars does not change it for an id above the range of float64.
+  std::from_chars(digits.begin(), digits.end(), number);
+  if (number >= kMinSharedFloat) {
+    id.nearest_float = number;
+    id.accumulated_float = AccumulateDigits(digits);
+    id.float_format = FindFloatFormat(digits, number);
+  }
   return id;
 }
 
@@ -61,13 +132,23 @@ void LongId::AppendRoundingKeys(uint32_t value_hash, KeyList& keys) const {
   if (is_long()) keys.push_back(make_key(GetRange(*this)));
   // Some programs truncate, and others round to the nearest.
   if (may_be_rounded()) keys.push_back(make_key(GetPreviousRange(*this)));
+  const auto add_float_key = [&](double value, FloatFormat format) {
+    const std::array words = {std::bit_cast<uint64_t>(value), uint64_t{value_hash}};
+    keys.push_back({HashBytes(ViewBytes(words)), kFloatKeyContent + static_cast<uint64_t>(format)});
+  };
+  if (nearest_float != 0) add_float_key(nearest_float, float_format);
+  if (accumulated_float != nearest_float) add_float_key(accumulated_float, FloatFormat::kNone);
 }
 
-runtime::RowKey GetCounterpartKey(runtime::RowKey rounding_key) {
-  return {rounding_key.id, rounding_key.content ^ 1};
+KeyList ListCounterpartKeys(runtime::RowKey rounding_key) {
+  const auto [id, content] = rounding_key;
+  if (content < kFloatKeyContent) return {{id, content ^ 1}};
+  // Each other format, because an original may itself be a float64.
+  return {{id, content ^ 1}, {id, content ^ 2}, {id, content ^ 3}};
 }
 
 void MarkCounterIdsAsExact(std::span<LongId> file_ids) {
+  MarkCounterIdsAsExactFloats(file_ids);
   absl::flat_hash_set<IdRange> ranges_with_one;
   absl::flat_hash_set<IdRange> ranges_with_maximum;
   for (const LongId& id : file_ids) {

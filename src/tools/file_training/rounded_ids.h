@@ -1,5 +1,6 @@
-// Integer ids that a spreadsheet may have rounded: it keeps 15 digits, and writes zeros for the
-// rest. Each result is a valid id. See journal/row-identity.md.
+// Integer ids that a program may have rounded. A spreadsheet keeps 15 digits and writes zeros for
+// the rest, and other programs write the digits of the nearest float64. Each result is a valid id.
+// See journal/row-identity.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -19,6 +20,8 @@ using KeyList = absl::InlinedVector<runtime::RowKey, runtime::kMaxKeysPerRow>;
 struct LongId {
   // The value of the digits after the 15th.
   enum class Suffix : uint8_t { kOther, kZero, kOne, kMaximum };
+  // The first way of writing `nearest_float` that gives this id. Part of the disk format.
+  enum class FloatFormat : uint8_t { kNone, kExact, kShortest, kSeventeenDigits };
 
   static LongId Parse(std::string_view normalized_id);
   bool is_long() const { return suffix_size != 0; }
@@ -29,15 +32,20 @@ struct LongId {
   void AppendRoundingKeys(uint32_t value_hash, KeyList& keys) const;
 
   uint64_t prefix = 0;  // The first 15 digits.
+  // The magnitude as a float64, or 0 below 2^53, where no other integer has the same one.
+  double nearest_float = 0;
+  double accumulated_float = 0;  // Likewise, as pandas' default CSV parser computes it.
+  uint64_t low_bits = 0;         // The magnitude modulo 2^64.
   uint32_t suffix_size = 0;
   Suffix suffix = Suffix::kOther;
+  FloatFormat float_format = FloatFormat::kNone;
 };
 
-// For a result of AppendRoundingKeys, returns the key that the row's copy or original has.
-runtime::RowKey GetCounterpartKey(runtime::RowKey rounding_key);
+// For a result of AppendRoundingKeys, returns the keys that the row's copy or original may have.
+KeyList ListCounterpartKeys(runtime::RowKey rounding_key);
 
-// Clears may_be_rounded() of each id that the adjacent values in `file_ids` show to be part of a
-// counter. Consecutive rows of a counter may have equal values.
+// Clears may_be_rounded() and float_format of each id that the adjacent values in `file_ids` show
+// to be part of a counter. Consecutive rows of a counter may have equal values.
 void MarkCounterIdsAsExact(std::span<LongId> file_ids);
 
 // Returns the index of the first of a run of ids that has more trailing zeros than chance explains.

@@ -81,7 +81,19 @@ TEST_F(RoundedValuesTest, SingleRoundedIdIsRefusedInEitherOrderAndWithinAFile) {
       {"4111222233334441", "4111222233334440"},
       {"4111222233334447", "4111222233334450"},
       {"-41112222333344412", "-41112222333344400"},
-      {"9999999999999996", "10000000000000000"}};
+      {"9999999999999996", "10000000000000000"},
+      {"9007199254740993", "9007199254740992"},
+      // The exact value of the float64, its shortest digits, and 17 digits.
+      {"1234567890123456789", "1234567890123456768"},
+      {"1234567890123456789", "1234567890123456800"},
+      {"-1711944000123456789", "-1711944000123456768"},
+      {"9876543210987655001", "9876543210987655168"},
+      {"9876543210987655001", "9876543210987655000"},
+      {"9876543210987655001", "9876543210987655200"},
+      {"9876543210987655168", "9876543210987655000"},
+      {"6295451486778761695", "6295451486778761216"},  // As pandas parses it.
+      {"18446744073709551615", "18446744073709551616"},
+      {"99999999999999999999999", "99999999999999991611392"}};
   for (const auto& [exact_id, rounded_id] : id_pairs) {
     for (const bool is_copy_first : {false, true}) {
       service.RollBack(0);
@@ -143,6 +155,31 @@ TEST_F(RoundedValuesTest, CounterOfLongIdsWithEqualValuesIsLearned) {
   }
 }
 
+TEST_F(RoundedValuesTest, RoundedIdThatExtendsACounterIsRefused) {
+  constexpr size_t kFloatId = 1'234'567'890'123'456'768;
+  std::string original_text;
+  std::string copy_text;
+  for (size_t offset = 1; offset < 10; ++offset) {
+    original_text += FormatRow(kFloatId + offset, "1");
+    copy_text += FormatRow(kFloatId + (offset == 5 ? 0 : offset), "1");
+  }
+  ASSERT_EQ(TrainRows(original_text).value().applied_row_count, 9);
+  EXPECT_THAT(GetMessage(TrainRows(copy_text).status()),
+              testing::ContainsRegex("^line 6: .*float64"));
+}
+
+TEST_F(RoundedValuesTest, RandomAndSnowflakeIdsAreLearned) {
+  for (size_t file_index = 0; file_index < 2; ++file_index) {
+    std::string rows;
+    for (size_t index = 0; index < 1000; ++index) {
+      const size_t prefix = (400'000'000'000 + 2 * index + file_index) << 22;
+      rows += FormatRow(random.DrawBelow(UINT64_MAX), "1");
+      rows += FormatRow(prefix, "1") + FormatRow(prefix + 1, "2") + FormatRow(prefix + 4096, "3");
+    }
+    EXPECT_EQ(TrainRows(rows).value().applied_row_count, 4000);
+  }
+}
+
 TEST_F(RoundedValuesTest, IdsThatOnlyLookRoundedPassWithAStatement) {
   Events events = MakeEvents(20);
   for (Event& event : events) event.id = fmt::format("{}000000000", event.time);
@@ -185,12 +222,12 @@ TEST_F(RoundedValuesTest, EachReadingOfATinyFloat32IsTheSameRow) {
   EXPECT_EQ(TrainRows(texts[2]).value().applied_row_count, 300);
 }
 
-TEST(RowKeyCountTest, BatchHasOneToSixKeysForEachRow) {
+TEST(RowKeyCountTest, BatchHasOneToTenKeysForEachRow) {
   wire::FileRows rows;
   rows.set_run(1);
   rows.set_source(1);
   rows.set_id_column("id");
-  for (const int key_count : {999, 1000, 6000, 6001}) {
+  for (const int key_count : {999, 1000, 10'000, 10'001}) {
     rows.mutable_id_keys()->Resize(key_count, 1);
     rows.mutable_content_keys()->Resize(key_count, 1);
     const std::string text = absl::Base64Escape(rows.SerializeAsString());
