@@ -26,7 +26,7 @@ The alternative uses the same 32 bits of a line as one CRC-32C, seeded with the 
 So the check bits are far weaker than the release, and were dropped. `ErrorDetectionTest` injects these kinds into the real arrays.
 
 **One kind of error is no longer detected at the read:** a write of a whole line that is lost. The old line is consistent with itself, while a side array would have had the new checksum.
-No check inside the line can see that. The hashes of overwritten cells expose it in the next step that changes those cells, and the scrub within a scan.
+No check inside the line can see that. The hashes of overwritten cells expose it in the next step that changes those cells, and the scrub within a scan. [lost-line-writes.md](lost-line-writes.md) closes this gap.
 
 Two cheaper ways to verify were rejected on paper. Adding up all lines of a tile and checking the sum takes three instructions a line, but opposite flips in two lines cancel.
 Folding them with carry-less multiplications avoids that, but loses the parity of a line that is read twice, and competes for the vector port that the scan needs. The eight `crc32` instructions use another port.

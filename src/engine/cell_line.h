@@ -13,6 +13,9 @@ namespace neurocut::engine {
 
 // The position of a line in its partition.
 using LineIndex = uint32_t;
+// The number of writes to a line, modulo 2^16. It is kept outside the line and enters its checksum,
+// so that the line's earlier contents fail the check. See journal/lost-line-writes.md.
+using WriteCount = uint16_t;
 
 inline constexpr uint32_t kCellsPerLine = 8;
 inline constexpr uint32_t kFullLineMask = (1U << kCellsPerLine) - 1;
@@ -23,7 +26,8 @@ using ChecksumBitTable = std::array<std::array<uint64_t, 256>, sizeof(uint32_t)>
 extern const ChecksumBitTable kChecksumBitTable;
 
 // A cell is a key and a value. The four highest bits of each key word are checksum bits, which make
-// the CRC-32C of the whole line 0. No other thread may read a line while one of its values changes.
+// the CRC-32C of the whole line equal its WriteCount. No other thread may read a line while one of
+// its values changes.
 struct alignas(kCacheLineBytes) CellLine {
   static constexpr int kKeyBits = 28;
   static constexpr int kChecksumBitsPerKey = 32 - kKeyBits;
@@ -31,20 +35,22 @@ struct alignas(kCacheLineBytes) CellLine {
 
   uint32_t GetKey(size_t offset) const { return key_words[offset] & kKeyMask; }
 
-  // 0 if this is an intact line `index`, or a copy of one.
-  [[gnu::always_inline]] uint32_t ComputeSyndrome(LineIndex index) const {
-    return ComputeLineSyndrome(this, ~index);
+  // 0 if this is an intact line `index` with `write_count`, or a copy of one.
+  [[gnu::always_inline]] uint32_t ComputeSyndrome(LineIndex index, uint32_t write_count) const {
+    return ComputeLineSyndrome(this, ~index) ^ write_count;
   }
-  void SetChecksum(LineIndex index) { AddToSyndrome(ComputeSyndrome(index)); }
+  // For a write count of 0.
+  void SetChecksum(LineIndex index) { AddToSyndrome(ComputeSyndrome(index, /*write_count=*/0)); }
 
   // The bits that have flipped in each value.
   using ValueFlips = std::array<uint32_t, kCellsPerLine>;
 
   // Call it after writing values. It restores the previous syndrome, so that an earlier memory
-  // error stays detectable.
-  [[gnu::always_inline]] void UpdateChecksum(const ValueFlips& flips) {
+  // error stays detectable. `count_flips` are the bits that have flipped in the write count.
+  [[gnu::always_inline]] void UpdateChecksum(const ValueFlips& flips, uint32_t count_flips) {
     // The keys are unchanged, and leading zeros do not change a CRC of 0.
-    AddToSyndrome(ComputeCrc<sizeof(flips) / sizeof(uint64_t)>(flips.data(), /*seed=*/0));
+    AddToSyndrome(ComputeCrc<sizeof(flips) / sizeof(uint64_t)>(flips.data(), /*seed=*/0) ^
+                  count_flips);
   }
   // Returns the flipped bits.
   [[gnu::always_inline]] uint32_t WriteValue(size_t offset, float value) {
@@ -52,10 +58,10 @@ struct alignas(kCacheLineBytes) CellLine {
            std::bit_cast<uint32_t>(value);
   }
   // Both of these.
-  void SetValue(size_t offset, float value) {
+  void SetValue(size_t offset, float value, uint32_t count_flips = 0) {
     ValueFlips flips{};
     flips[offset] = WriteValue(offset, value);
-    UpdateChecksum(flips);
+    UpdateChecksum(flips, count_flips);
   }
 
   // Flips checksum bits so that the bits of `change` flip in the syndrome.

@@ -243,6 +243,7 @@ StatusOr<CellStore> CellStore::Load(const model::Network& network, PartitionId p
 void CellStore::AppendCells(size_t count) {
   cell_count_ += count;
   lines.Grow((cell_count_ + kCellsPerLine - 1) / kCellsPerLine - lines.size());
+  write_counts.Grow(lines.size() - write_counts.size());
 }
 
 void CellStore::InitializeNeuron(LocalIndex neuron, model::NeuronId id,
@@ -270,8 +271,7 @@ void CellStore::SetValues(std::span<const Change> changes) {
     size_t last_run = 0;
     CellLine* previous_line = first_line + batch.front().index / kCellsPerLine;
     VisitWithPrefetch(
-        batch.size(),
-        [&](size_t position) { PrefetchLine(first_line + batch[position].index / kCellsPerLine); },
+        batch.size(), [&](size_t position) { PrefetchCell(batch[position].index); },
         [&](size_t position) {
           const auto [index, value] = batch[position];
           CellLine* const line = first_line + index / kCellsPerLine;
@@ -281,7 +281,8 @@ void CellStore::SetValues(std::span<const Change> changes) {
               line->WriteValue(index % kCellsPerLine, value);
         });
     for (size_t run = 0; run <= last_run; ++run) {
-      run_lines[run]->UpdateChecksum(run_flips[run]);
+      run_lines[run]->UpdateChecksum(run_flips[run],
+                                     IncrementWriteCount(run_lines[run] - first_line));
       run_flips[run] = {};
     }
   }
@@ -338,8 +339,9 @@ std::vector<std::string_view> CellStore::ListIndexBlocks() const {
 }
 
 uint64_t CellStore::GetMemoryBytes() const {
-  return lines.size_bytes() + sources.size_bytes() + layers.size_bytes() + inputs.size_bytes() +
-         hidden_ids.size_bytes() + destinations.size_bytes() + input_destinations.size_bytes();
+  return lines.size_bytes() + write_counts.size_bytes() + sources.size_bytes() +
+         layers.size_bytes() + inputs.size_bytes() + hidden_ids.size_bytes() +
+         destinations.size_bytes() + input_destinations.size_bytes();
 }
 
 }  // namespace neurocut::engine

@@ -130,7 +130,8 @@ struct CellStore {
 
   // See CellLine::SetValue. Calls for different lines may run concurrently.
   void SetValue(ParameterIndex index, float value) {
-    lines[index / kCellsPerLine].SetValue(index % kCellsPerLine, value);
+    lines[index / kCellsPerLine].SetValue(index % kCellsPerLine, value,
+                                          IncrementWriteCount(index / kCellsPerLine));
   }
   // The same for each of `changes`. It is faster, most of all if they ascend by index.
   void SetValues(std::span<const Change> changes);
@@ -145,13 +146,19 @@ struct CellStore {
   }
   // 0 if the line of the cell `index` is intact.
   [[gnu::always_inline]] uint32_t ComputeSyndrome(ParameterIndex index) const {
-    return GetLine(index).ComputeSyndrome(index / kCellsPerLine);
+    return GetLine(index).ComputeSyndrome(index / kCellsPerLine,
+                                          write_counts[index / kCellsPerLine]);
+  }
+  // Prefetches what ComputeSyndrome(index) reads.
+  [[gnu::always_inline]] void PrefetchCell(ParameterIndex index) const {
+    PrefetchLine(&GetLine(index));
+    PrefetchLine(&write_counts[index / kCellsPerLine]);
   }
   // The same for the lines of the non-empty range [begin, end).
   [[gnu::always_inline]] uint32_t ComputeSyndromes(ParameterIndex begin, ParameterIndex end) const {
     uint32_t syndromes = 0;
     for (LineIndex index = begin / kCellsPerLine; index <= (end - 1) / kCellsPerLine; ++index) {
-      syndromes |= lines[index].ComputeSyndrome(index);
+      syndromes |= lines[index].ComputeSyndrome(index, write_counts[index]);
     }
     return syndromes;
   }
@@ -162,7 +169,7 @@ struct CellStore {
     uint32_t syndromes = 0;
     VisitWithPrefetch(
         items.size(),
-        [&](size_t position) { PrefetchLine(&GetLine(std::invoke(get_index, items[position]))); },
+        [&](size_t position) { PrefetchCell(std::invoke(get_index, items[position])); },
         [&](size_t position) {
           syndromes |= ComputeSyndrome(std::invoke(get_index, items[position]));
         });
@@ -184,7 +191,7 @@ struct CellStore {
       VisitWithPrefetch(
           part.size(),
           [&](size_t position) {
-            PrefetchLine(&GetLine(get_cell(position)));
+            PrefetchCell(get_cell(position));
             PrefetchLine(&GetLine(get_cell(position) + count - 1));
           },
           [&](size_t position) {
@@ -214,12 +221,13 @@ struct CellStore {
   }
   // Fails with kDataLoss unless each change names a cell and its value is within that cell's range.
   Status ValidateChanges(std::span<const Change> changes) const;
-  // The memory of the arrays other than `lines`, in blocks of at most 256 KiB.
+  // The memory of the arrays other than `lines` and `write_counts`, in blocks of at most 256 KiB.
   std::vector<std::string_view> ListIndexBlocks() const;
   uint64_t GetMemoryBytes() const;
 
   // The connections by source and then by target, followed by the neurons.
   HugePageArray<CellLine> lines;
+  HugePageArray<WriteCount> write_counts;  // One for each line.
   uint32_t connection_count = 0;
   SourceIndex sources;
   LayerIndex layers;
@@ -245,6 +253,11 @@ struct CellStore {
   mutable bool has_failed_check = false;
 
  private:
+  // Returns the flipped bits.
+  uint32_t IncrementWriteCount(LineIndex index) {
+    const WriteCount old_count = write_counts[index]++;
+    return old_count ^ write_counts[index];
+  }
   void InitializeCell(ParameterIndex index, uint32_t key, float value) {
     CellLine& line = lines[index / kCellsPerLine];
     line.key_words[index % kCellsPerLine] = key;

@@ -40,9 +40,8 @@ template <size_t kWordCount>
   return static_cast<uint32_t>(crc);
 }
 
-// A line has 32 checksum bits that make this 0. It is not 0 after any error of up to five bits or
-// within 32 adjacent bits, nor for a line of another `seed`, nor for a zeroed line unless `seed` is
-// 0. About one in 2^31 other errors is missed.
+// A line has 32 checksum bits that set this value. It changes after any error of up to five bits or
+// within 32 adjacent bits, and with `seed`. About one in 2^31 other errors is missed.
 [[gnu::always_inline]] inline uint32_t ComputeLineSyndrome(const void* line, uint64_t seed) {
   return ComputeCrc<kCacheLineBytes / sizeof(uint64_t)>(line, seed);
 }

@@ -223,6 +223,7 @@ class GroupEvaluator {
             .line_count = lines.size(),
             .lines = scratch_.fetched_lines.addresses.data(),
             .line_indices = lines.indices.data(),
+            .write_counts = scratch_.fetched_lines.write_counts.data(),
             .cell_masks = lines.cell_masks.data(),
             .source_positions = lines.source_positions.data()};
     scratch_.visit_count += visit_count;

@@ -61,10 +61,10 @@ HWY_INLINE hn::Vec<IndexTag> ComputeParities(hn::Vec<IndexTag> words) {
   return hn::Xor(words, hn::ShiftLeft<16>(words));
 }
 
-// Replaces addresses[i] with the copy of line indices[i], if there is one. Returns false on a
-// parity error.
+// Replaces addresses[i] and write_counts[i] with those of the copy of line indices[i], if there is
+// one. Returns false on a parity error.
 bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
-                const CellLine** addresses) {
+                const CellLine** addresses, uint32_t* write_counts) {
   constexpr size_t kLaneCount = hn::MaxLanes(IndexTag());
   const IndexTag index_tag;
   const hn::ScalableTag<uint64_t> tag;
@@ -73,6 +73,7 @@ bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
   const auto base = hn::Set(tag, reinterpret_cast<uint64_t>(old_lines.copies()) - sizeof(CellLine));
   HWY_ALIGN RankBitmap::Word words[kIndicesPerBatch];
   HWY_ALIGN uint32_t positions[kIndicesPerBatch];
+  const auto copy_write_counts = hn::Set(index_tag, old_lines.write_count());
   auto parities = hn::Zero(index_tag);
   const size_t vector_end = indices.size() - indices.size() % kLaneCount;
   for (size_t line = vector_end; line < indices.size(); ++line) {
@@ -94,6 +95,10 @@ bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
     for (size_t line = 0; line < count; line += kLaneCount) {
       parities = hn::Or(parities, ComputeParities(ComputeRanks(&indices[first + line], words + line,
                                                                positions + line)));
+      uint32_t* const counts = write_counts + first + line;
+      hn::StoreU(hn::IfThenElse(hn::Eq(hn::Load(index_tag, positions + line), hn::Zero(index_tag)),
+                                hn::LoadU(index_tag, counts), copy_write_counts),
+                 index_tag, counts);
     }
 #pragma GCC unroll 2
     for (size_t line = 0; line < count; line += hn::Lanes(tag)) {
@@ -112,6 +117,8 @@ bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
     parity_errors |= RankBitmap::ComputeParity(word);
     addresses[line] = SelectValue(is_member, old_lines.copies() + (rank & ~RankBitmap::kParityBit),
                                   addresses[line]);
+    write_counts[line] =
+        SelectValue<uint32_t>(is_member, old_lines.write_count(), write_counts[line]);
   }
   return parity_errors == 0 &&
          hn::AllFalse(index_tag, hn::TestBit(parities, hn::Set(index_tag, 1U << 31)));
@@ -126,11 +133,14 @@ namespace neurocut::engine {
 HWY_EXPORT(ComputeAddresses);
 HWY_EXPORT(FindCopies);
 
-bool VerifyLines(std::span<const LineIndex> indices, const CellLine* const* lines) {
+bool VerifyLines(std::span<const LineIndex> indices, const CellLine* const* lines,
+                 const uint32_t* write_counts) {
   uint32_t syndromes = 0;
   VisitWithPrefetch(
       indices.size(), [&](size_t position) { PrefetchLine(lines[position]); },
-      [&](size_t position) { syndromes |= lines[position]->ComputeSyndrome(indices[position]); });
+      [&](size_t position) {
+        syndromes |= lines[position]->ComputeSyndrome(indices[position], write_counts[position]);
+      });
   return syndromes == 0;
 }
 
@@ -138,11 +148,19 @@ bool CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines&
   lines.addresses.clear();
   lines.addresses.resize(indices.size());
   HWY_DYNAMIC_DISPATCH(ComputeAddresses)(indices, store().lines.data(), lines.addresses.data());
+  lines.write_counts.clear();
+  lines.write_counts.resize(indices.size());
+  uint32_t* const write_counts = lines.write_counts.data();
+  const WriteCount* const stored_counts = store().write_counts.data();
+#pragma GCC unroll 8
+  for (size_t position = 0; position < indices.size(); ++position) {
+    write_counts[position] = stored_counts[indices[position]];
+  }
   for (size_t step = old_lines_.size(); step-- > 0;) {
     // Until it lists a line, a step may have the bits of the step whose memory it reuses.
     if (old_lines_[step].line_count() == 0) continue;
-    if (!store().RecordCheck(
-            HWY_DYNAMIC_DISPATCH(FindCopies)(old_lines_[step], indices, lines.addresses.data()))) {
+    if (!store().RecordCheck(HWY_DYNAMIC_DISPATCH(FindCopies)(
+            old_lines_[step], indices, lines.addresses.data(), write_counts))) {
       return false;
     }
   }
@@ -151,7 +169,8 @@ bool CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines&
 
 bool CellLineReader::ReadLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
   return FindLines(indices, lines) &&
-         store().RecordCheck(VerifyLines(indices, lines.addresses.data()));
+         store().RecordCheck(
+             VerifyLines(indices, lines.addresses.data(), lines.write_counts.data()));
 }
 
 bool CellLineReader::ReconstructLines(std::span<const LineIndex> indices,

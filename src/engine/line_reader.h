@@ -11,11 +11,13 @@ namespace neurocut::engine {
 
 struct FetchedLines {
   ScratchArray<const CellLine*> addresses;
+  ScratchArray<uint32_t> write_counts;   // For each address, the one that its checksum must match.
   AlignedScratchArray<CellLine> copies;  // Storage for lines that had to be reconstructed.
 };
 
-// Whether each of `lines` is intact, and has the same element of `indices` as its index.
-[[nodiscard]] bool VerifyLines(std::span<const LineIndex> indices, const CellLine* const* lines);
+// Whether each of `lines` is intact, and has the same element of `indices` and of `write_counts`.
+[[nodiscard]] bool VerifyLines(std::span<const LineIndex> indices, const CellLine* const* lines,
+                               const uint32_t* write_counts);
 
 // It and the addresses that it returns are valid until the partition changes. Thread-safe.
 class CellLineReader {

@@ -18,6 +18,7 @@ void OldLines::TouchMemory(size_t line_count) {
 void OldLines::Clear() {
   stale_count_ += indices_.size();
   indices_.clear();
+  ++write_count_;
 }
 
 bool OldLines::ComputeClearingSlice() {
@@ -52,17 +53,21 @@ void OldLines::CopyLines(size_t begin, size_t end, const CellStore& store) {
   const CellLine* const originals = store.lines.data();
   const LineIndex* const indices = indices_.data() + begin;
   CellLine* const copies = lines_.data() + begin;
+  const WriteCount* const write_counts = store.write_counts.data();
+  const WriteCount copy_write_count = write_count_;
   uint32_t syndromes = 0;
   VisitWithPrefetch(
       end - begin,
       [&](size_t position) {
         PrefetchLine(originals + indices[position]);
+        PrefetchLine(write_counts + indices[position]);
         is_saved_.Prefetch(indices[position]);
       },
       [&](size_t position) {
         const LineIndex index = indices[position];
-        syndromes |= originals[index].ComputeSyndrome(index);
+        syndromes |= originals[index].ComputeSyndrome(index, write_counts[index]);
         copies[position] = originals[index];
+        copies[position].AddToSyndrome(write_counts[index] ^ copy_write_count);
         is_saved_.InsertWithParity(index, begin + position);
       });
   store.RecordCheck(syndromes == 0);

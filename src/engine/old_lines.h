@@ -43,12 +43,15 @@ class OldLines {
   // The rank of a line in is_saved(), without RankBitmap::kParityBit, is its position in copies().
   const RankBitmap& is_saved() const { return is_saved_; }
   const CellLine* copies() const { return lines_.data(); }
+  // The checksums of all copies are for this write count, not for that of their originals.
+  WriteCount write_count() const { return write_count_; }
 
  private:
   RankBitmap is_saved_;  // The rank is the position in `lines_` and `indices_`.
   HugePageArray<CellLine> lines_;
   ScratchArray<LineIndex> indices_;
   size_t stale_count_ = 0;  // The leading elements of `indices_` that Clear left in `is_saved_`.
+  WriteCount write_count_ = 0;  // The number of steps that have used `lines_`.
 };
 
 }  // namespace neurocut::engine

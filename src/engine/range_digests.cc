@@ -133,13 +133,14 @@ void RangeHasher::HashConnectionBlock(const ParameterReader& reader, ParameterIn
   connections_.resize(line_count * kCellsPerLine);
   model::Connection* const connections = connections_.data();
   const CellLine* const lines = store.lines.data() + first_line;
+  const WriteCount* const write_counts = store.write_counts.data() + first_line;
   const model::NeuronId* const ids = store.hidden_ids.data();
   const uint32_t max_key = store.hidden_ids.size() - 1;
   uint32_t syndromes = 0;
   VisitWithPrefetch(
       line_count, [&](size_t index) { PrefetchLine(lines + index); },
       [&](size_t index) {
-        syndromes |= lines[index].ComputeSyndrome(first_line + index);
+        syndromes |= lines[index].ComputeSyndrome(first_line + index, write_counts[index]);
 #pragma GCC unroll 8
         for (size_t offset = 0; offset < kCellsPerLine; ++offset) {
           connections[index * kCellsPerLine + offset] = {

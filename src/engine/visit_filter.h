@@ -57,12 +57,13 @@ struct Tile {
     uint32_t syndromes = 0;
 #pragma GCC unroll 4
     for (size_t line = 0; line < kLinesPerBlock; ++line) {
-      syndromes |= lines[first_line + line]->ComputeSyndrome(line_indices[first_line + line]);
+      syndromes |= lines[first_line + line]->ComputeSyndrome(line_indices[first_line + line],
+                                                             write_counts[first_line + line]);
     }
     return syndromes;
   }
   [[nodiscard]] bool VerifyAllLines() const {
-    return VerifyLines({line_indices, line_count}, lines);
+    return VerifyLines({line_indices, line_count}, lines, write_counts);
   }
 
   uint32_t row_begin;
@@ -80,6 +81,7 @@ struct Tile {
   size_t line_count;  // The length of the arrays below, and a multiple of kLinesPerBlock.
   const CellLine* const* lines;
   const LineIndex* line_indices;
+  const uint32_t* write_counts;
   const uint8_t* cell_masks;
   const uint32_t* source_positions;
 };

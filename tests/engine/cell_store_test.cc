@@ -38,8 +38,7 @@ TEST(CellStoreTest, KeepsEveryNeuronIdAndTheHighestTargetBesideTheChecksums) {
   }
 }
 
-// The expected syndrome is not 0. A line's earlier contents have their own valid checksum.
-TEST(CellStoreTest, KnownIssueLostWriteOfAWholeLinePassesTheChecksum) {
+TEST(CellStoreTest, LostWritesOfAWholeLineFailTheChecksum) {
   CellStore store;
   store.layer_offsets = {0, 1, 2};
   store.connection_count = kCellsPerLine;
@@ -51,11 +50,18 @@ TEST(CellStoreTest, KnownIssueLostWriteOfAWholeLinePassesTheChecksum) {
   store.ComputeChecksums(threads);
 
   const CellLine earlier_line = store.GetLine(0);
-  store.SetValue(0, 2);
-  ASSERT_EQ(store.GetValue(0), 2);
-  store.lines[0] = earlier_line;
-  ASSERT_EQ(store.GetValue(0), 1);
-  EXPECT_EQ(store.ComputeSyndromes(0, store.cell_count()), 0);
+  for (uint32_t write_count = 1; write_count < 1 << 16; ++write_count) {
+    const Change change = {write_count % kCellsPerLine, 1.0F + write_count};
+    if (write_count % 3 == 0) {
+      store.SetValue(change.index, change.value);
+    } else {
+      store.SetValues({&change, 1});
+    }
+    ASSERT_EQ(store.ComputeSyndromes(0, store.cell_count()), 0);
+    const CellLine intact_line = std::exchange(store.lines[0], earlier_line);
+    ASSERT_NE(store.ComputeSyndromes(0, store.cell_count()), 0) << write_count;
+    store.lines[0] = intact_line;
+  }
 }
 
 }  // namespace

@@ -30,6 +30,7 @@ std::multimap<std::string, std::string_view> ListArrays(const Partition& partiti
   const CellStore& store = partition.store();
   std::multimap<std::string, std::string_view> arrays = {
       {"cells", ViewBytes(store.lines.span())},
+      {"write_counts", ViewBytes(store.write_counts.span())},
       {"inputs", store.inputs.bytes()},
       {"layer_offsets", ViewBytes(store.layer_offsets)},
       {"destinations", store.destinations.bytes()}};
@@ -83,8 +84,59 @@ TEST(MemoryErrorsTest, StageFailsOrGivesTheIntactReply) {
       }
     }
   }
-  EXPECT_EQ(failure_counts.size(), 10);
+  EXPECT_EQ(failure_counts.size(), 11);
   for (const auto& [name, count] : failure_counts) EXPECT_GT(count, 0) << name;
+}
+
+// Each line of the cells and of their copies gets each of its contents after an earlier step.
+TEST(MemoryErrorsTest, StageFailsOrGivesTheIntactReplyAfterLostWritesOfAWholeLine) {
+  std::map<std::string, int> failure_counts;
+  for (uint64_t seed = 0; seed < 9; ++seed) {
+    const auto network = MakeRandomNetwork(seed, {.min_layer_count = 3, .max_layer_size = 14});
+    EngineCluster cluster(*network, {});
+    const Partition& partition = cluster.GetPartition(0, 0);
+    Random random(seed);
+    const model::LabelledRows rows = MakeRandomRows(network->settings(), 6, random);
+    std::multimap<const char*, std::string> earlier_lines;
+    const auto visit_lines = [&](Version version, auto visit) {
+      for (const auto& [name, bytes] : ListArrays(partition, version)) {
+        if (name != "cells" && name != "copies") continue;
+        for (size_t offset = 0; offset < bytes.size(); offset += sizeof(CellLine)) {
+          visit(name, const_cast<char*>(&bytes[offset]));
+        }
+      }
+    };
+    const auto apply_steps = [&](size_t step_count) {
+      for (size_t step = 0; step < step_count; ++step) {
+        const Version previous_version = cluster.version();
+        cluster.ApplyStep({&rows, 1});
+        visit_lines(previous_version, [&](const std::string&, const char* line) {
+          earlier_lines.emplace(line, std::string(line, sizeof(CellLine)));
+        });
+      }
+    };
+    apply_steps(2 * OldLines::kMaxStepCount);
+    const Version version = cluster.version();
+    LocalPass pass = cluster.StartScoring(rows.rows, version, cluster.parameters());
+    pass.Finish(cluster.workspace());
+    apply_steps(seed % 3 * 3);
+    visit_lines(version, [&](const std::string& name, char* line) {
+      SCOPED_TRACE(testing::Message() << "seed " << seed << ", " << name);
+      const std::string intact_line(line, sizeof(CellLine));
+      for (auto [entry, end] = earlier_lines.equal_range(line); entry != end; ++entry) {
+        std::ranges::copy(entry->second, line);
+        for (const LocalExchange& exchange : pass.exchanges()) {
+          const auto reply = ComputeReply(cluster, partition, version, exchange.request);
+          ASSERT_EQ(reply.value_or(exchange.reply), exchange.reply);
+          ASSERT_NE(reply.ok(), std::exchange(partition.store().has_failed_check, false));
+          failure_counts[name] += reply.ok() ? 0 : 1;
+        }
+      }
+      std::ranges::copy(intact_line, line);
+    });
+  }
+  EXPECT_GT(failure_counts["cells"], 0);
+  EXPECT_GT(failure_counts["copies"], 0);
 }
 
 TEST(MemoryErrorsTest, SetValueKeepsTheKeysAndTheSyndromeOfAnIntactOrCorruptLine) {
@@ -97,10 +149,11 @@ TEST(MemoryErrorsTest, SetValueKeepsTheKeysAndTheSyndromeOfAnIntactOrCorruptLine
     const CellLine original = line;
     const bool is_intact = index % 2 == 0;
     if (is_intact) line.SetChecksum(index);
-    const uint32_t syndrome = line.ComputeSyndrome(index);
+    const uint32_t syndrome = line.ComputeSyndrome(index, /*write_count=*/0);
     ASSERT_EQ(syndrome == 0, is_intact);
-    line.SetValue(random.DrawBelow(kCellsPerLine), std::bit_cast<float>(draw_bits()));
-    ASSERT_EQ(line.ComputeSyndrome(index), syndrome);
+    line.SetValue(random.DrawBelow(kCellsPerLine), std::bit_cast<float>(draw_bits()),
+                  /*count_flips=*/index / 2);
+    ASSERT_EQ(line.ComputeSyndrome(index, /*write_count=*/index / 2), syndrome);
     for (uint32_t offset = 0; offset < kCellsPerLine; ++offset) {
       ASSERT_EQ(line.GetKey(offset), original.GetKey(offset));
     }

@@ -80,7 +80,8 @@ TEST(RangeDigestsTest, FindsAFlippedBitInEachIndexBlock) {
     EXPECT_TRUE(CheckIndices(store).ok());
     byte_count += block.size();
   }
-  EXPECT_GE(byte_count + store.lines.size_bytes(), store.GetMemoryBytes());
+  EXPECT_GE(byte_count + store.lines.size_bytes() + store.write_counts.size_bytes(),
+            store.GetMemoryBytes());
 }
 
 TEST(RangeDigestsTest, SkipsLongRunsOfNeuronsWithoutConnections) {

@@ -30,7 +30,7 @@ class SnapshottedPartition {
                                            chunk.next_cursor);
       }
     }
-    snapshot_cells_ = ViewBytes(partition_->store().lines.span());
+    snapshot_cells_ = CopyLinesWithoutWriteCounts();
   }
 
   void ApplyRandomChanges() {
@@ -63,13 +63,22 @@ class SnapshottedPartition {
     std::ranges::transform(digests, delta.digest_changes(), digests.begin(), std::plus());
     RETURN_IF_ERROR(
         partition_->ApplyDeltas(partition_->newest_version().GetNext(), {delta.TakeDelta()}));
-    EXPECT_TRUE(ViewBytes(partition_->store().lines.span()) == snapshot_cells_);
+    EXPECT_TRUE(CopyLinesWithoutWriteCounts() == snapshot_cells_);
     EXPECT_EQ(ComputeRangeDigests(partition_->store(), threads_), digests);
     EXPECT_TRUE(std::ranges::equal(partition_->overwritten_hashes(), delta.overwritten_hashes()));
     return OkStatus();
   }
 
  private:
+  std::string CopyLinesWithoutWriteCounts() const {
+    const CellStore& store = partition_->store();
+    std::vector<CellLine> lines(store.lines.span().begin(), store.lines.span().end());
+    for (size_t index = 0; index < lines.size(); ++index) {
+      lines[index].AddToSyndrome(store.write_counts[index]);
+    }
+    return std::string(ViewBytes(lines));
+  }
+
   ThreadPool threads_{1};
   Random random_;
   std::unique_ptr<Partition> partition_;

@@ -21,7 +21,7 @@ constexpr LocalIndex kTargetCount = 1'000'000;
 class RandomTile {
  public:
   RandomTile(uint32_t row_count, uint32_t line_count, float threshold)
-      : lines_(line_count), cell_masks_(line_count, kFullLineMask) {
+      : lines_(line_count), write_counts_(line_count), cell_masks_(line_count, kFullLineMask) {
     std::mt19937 random(line_count);
     std::vector<std::vector<uint32_t>> row_visits(row_count);
     for (uint32_t line = 0; line < line_count; ++line) {
@@ -59,6 +59,7 @@ class RandomTile {
              .line_count = line_count,
              .lines = addresses_.data(),
              .line_indices = source_positions_.data(),
+             .write_counts = write_counts_.data(),
              .cell_masks = cell_masks_.data(),
              .source_positions = source_positions_.data()};
   }
@@ -108,6 +109,7 @@ class RandomTile {
   }
 
   std::vector<CellLine> lines_;
+  std::vector<uint32_t> write_counts_;
   std::vector<const CellLine*> addresses_;
   std::vector<uint8_t> cell_masks_;
   std::vector<Activation> sources_;
