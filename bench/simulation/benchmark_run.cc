@@ -78,6 +78,9 @@ StatusOr<RunSummary> RunBenchmark(const std::string& model_path, BenchmarkOption
     return absl::InvalidArgumentError(
         "--seconds must exceed --fault-seconds times the number of faults");
   }
+  if (options.path.one_core_gateway_count > options.cluster.gateway_count) {
+    return absl::InvalidArgumentError("--one-core-gateways must not exceed --gateways");
+  }
   ASSIGN_OR_RETURN(std::unique_ptr<model::Network> network, model::LoadNetwork(model_path));
   network = CreateCachingNetwork(std::move(network));
   if (!network->settings().features) {
@@ -90,6 +93,10 @@ StatusOr<RunSummary> RunBenchmark(const std::string& model_path, BenchmarkOption
   options.cluster.tuning = ScaleTuning(options.cluster.tuning, options.row_scale);
   Scheduler scheduler(options.seed, options.is_tracing ? stdout : nullptr);
   SimulatedCluster cluster(scheduler, *network, options.cluster);
+  for (uint32_t index = 0; index < options.path.one_core_gateway_count; ++index) {
+    cluster.GetMachine(cluster.topology().GetGateway(index)).cpu =
+        std::make_unique<SimulatedCpu>(scheduler, costs, /*has_network_core=*/false);
+  }
   const bool has_started =
       scheduler.RunUntil([&] { return IsViewComplete(cluster); }, kStartTimeout);
   if (!scheduler.Expect(has_started, "not every server joined the view")) {
@@ -106,7 +113,8 @@ StatusOr<RunSummary> RunBenchmark(const std::string& model_path, BenchmarkOption
        .row_scale = options.row_scale,
        .max_pending_batch_count = options.max_pending_batch_count,
        .start_time = start_time,
-       .end_time = start_time + duration});
+       .end_time = start_time + duration,
+       .path = options.path});
   const std::unique_ptr<NoisyHosts> noise =
       ListNoiseProfiles().at(options.noise_name)(scheduler, cluster, options.seed);
   scheduler.RunFor(start_time - scheduler.now());

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/simulation/client_path.h"
 #include "bench/simulation/run_summary.h"
 #include "cluster/cluster_config.h"
 #include "tests/simulation/simulated_cluster.h"
@@ -17,6 +18,7 @@ struct BenchmarkOptions {
   double training_load = 1;
   uint32_t row_scale = 0;
   uint32_t max_pending_batch_count = UINT32_MAX;  // See LoadOptions.
+  ClientPathOptions path;
   uint32_t warmup_seconds = 1;
   uint32_t measured_seconds = 2;
   std::vector<std::string> fault_names;

@@ -60,6 +60,13 @@ void AddClusterOptions(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--replicas", options.replica_counts, "One count for each of --partitions")
       ->check(count_range);
   app.add_option("--gateways", options.cluster.gateway_count)->check(count_range);
+  app.add_option("--one-core-gateways", options.path.one_core_gateway_count,
+                 "The first gateways have one core, and so one thread");
+  app.add_option("--client-gateways", options.path.max_gateway_count,
+                 "The clients use only this many gateways, from the first on")
+      ->check(count_range);
+  app.add_option("--http-thread", options.path.has_http_thread,
+                 "Whether the other gateways serve clients on a thread of their own");
   app.add_option("--controllers", options.cluster.controller_count)
       ->check(CLI::IsMember({1, 3, 5}));
   CostModel& costs = options.cluster.costs.emplace();

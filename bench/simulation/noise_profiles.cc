@@ -1,6 +1,9 @@
 #include "bench/simulation/noise_profiles.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
+#include <numbers>
 #include <vector>
 
 namespace neurocut::simulation {
@@ -62,6 +65,30 @@ std::unique_ptr<NoisyHosts> StartPauses(Scheduler& scheduler, SimulatedCluster& 
   return nullptr;
 }
 
+// The mean wakeup delay at `quantile` of the hosts (journal/wakeup-delays.md).
+Duration GetMeanWakeupDelay(double quantile) {
+  constexpr auto kPoints = std::to_array<std::pair<double, double>>(
+      {{0, 0.01}, {0.5, 0.1}, {0.75, 0.35}, {0.84, 0.7}, {0.9, 1.4}, {1, 1.6}});
+  const auto* upper =
+      std::ranges::upper_bound(kPoints, quantile, {}, &std::pair<double, double>::first);
+  const auto* lower = std::prev(upper);
+  const double fraction = (quantile - lower->first) / (upper->first - lower->first);
+  return std::chrono::round<Duration>(std::lerp(lower->second, upper->second, fraction) * 1ms);
+}
+
+// Gateways and controllers get wakeup delays in place of stalls. Any range of a role's indices
+// covers the quantiles about evenly.
+std::unique_ptr<NoisyHosts> StartWakeupDelays(Scheduler& scheduler, SimulatedCluster& cluster,
+                                              uint64_t seed) {
+  double quantile = Random(seed).DrawFraction();
+  for (const NodeId node : cluster.ListNodes()) {
+    if (cluster.topology().GetRole(node) == runtime::Role::kServer) continue;
+    quantile = std::fmod(quantile + std::numbers::phi, 1);
+    cluster.GetMachine(node).cpu->set_mean_wakeup_delay(GetMeanWakeupDelay(quantile));
+  }
+  return MakeHostProfile({.gateways = {}, .controllers = {}})(scheduler, cluster, seed);
+}
+
 }  // namespace
 
 std::map<std::string, NoiseProfile> ListNoiseProfiles() {
@@ -75,6 +102,7 @@ std::map<std::string, NoiseProfile> ListNoiseProfiles() {
       {"short-stalls-only",
        MakeHostProfile(RemoveLinkStalls({.servers = ListShortStallClasses()}))},
       {"links-only", MakeHostProfile({.servers = {}, .gateways = {}, .controllers = {}})},
+      {"wakeups", StartWakeupDelays},
       {"slow-server", StartSlowServer},
       {"pauses", StartPauses},
   };

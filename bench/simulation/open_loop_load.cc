@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMissLatency = 50ms;
 constexpr Duration kPromptReplyLatency = 100ms;
 constexpr uint64_t kProducerCount = 16;
+// 16 processes of `neurocut bench`, each of which writes to one connection every millisecond.
+constexpr double kClientPacketsPerSecond = 16'000;
 // As in `neurocut bench`.
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr uint32_t kMaxRetryDoublings = 5;
@@ -51,45 +53,33 @@ void OpenLoopLoad::ScheduleArrivals(double rate, void (OpenLoopLoad::*start_requ
   });
 }
 
-void OpenLoopLoad::CallGateway(
-    std::move_only_function<void(runtime::GatewayService&, NodeId)> call) {
-  const runtime::Topology& topology = cluster_.topology();
-  const NodeId gateway = topology.GetGateway(scheduler_.random().DrawBelow(topology.gateway_count));
-  scheduler_.Schedule(
-      cluster_.network().DrawDelay(), [this, gateway, call = std::move(call)]() mutable {
-        cluster_.CallGateway(
-            gateway, [gateway, call = std::move(call)](runtime::GatewayService& service) mutable {
-              call(service, gateway);
-            });
-      });
-}
-
-TimePoint OpenLoopLoad::DrawReplyTime(NodeId gateway) {
-  return cluster_.GetMachine(gateway).cpu->GetEventLoopTime({}) + cluster_.network().DrawDelay();
-}
-
 void OpenLoopLoad::StartScore() {
   const size_t index = scores_.size();
-  scores_.push_back({scheduler_.now()});
+  const NodeId gateway = path_.DrawGateway();
+  scores_.push_back({.send_time = scheduler_.now(), .gateway = gateway});
   if (scheduler_.now() < options_.start_time) ++warmup_score_count_;
   model::RowBatch rows;
   traffic_.AppendRows(kScoreStream, index, 1, rows);
-  CallGateway([this, index, encoded_rows = rows.Encode()](runtime::GatewayService& service,
-                                                          NodeId gateway) {
-    service.Score({encoded_rows, 1},
-                  [this, index, gateway](const StatusOr<runtime::ScoreReply>& reply) {
-                    ++answered_score_count_;
-                    ScoreRecord& score = scores_[index];
-                    score.latency = DrawReplyTime(gateway) - score.send_time;
-                    score.is_served = reply.ok();
-                    score.is_refused = absl::IsResourceExhausted(reply.status());
-                    if (!reply.ok()) return;
-                    score.gateway = gateway;
-                    score.is_forwarded = reply->stage_times.is_forwarded;
-                    score.parts = runtime::SplitScoreLatency(reply->stage_times);
-                    last_served_time_ = std::max(last_served_time_, score.send_time);
-                  });
-  });
+  const uint32_t row_count = options_.row_scale;
+  const double packet_count =
+      std::min<double>(row_count, kClientPacketsPerSecond / options_.scores_per_second);
+  auto on_reply = [=, this](const StatusOr<runtime::ScoreReply>& reply) {
+    ScoreRecord& score = scores_[index];
+    score.is_served = reply.ok();
+    score.is_refused = absl::IsResourceExhausted(reply.status());
+    path_.SendReply(gateway, packet_count, [this, index] {
+      ++answered_score_count_;
+      scores_[index].latency = scheduler_.now() - scores_[index].send_time;
+    });
+    if (!reply.ok()) return;
+    score.is_forwarded = reply->stage_times.is_forwarded;
+    score.parts = runtime::SplitScoreLatency(reply->stage_times);
+    last_served_time_ = std::max(last_served_time_, score.send_time);
+  };
+  path_.SendRequest(gateway, packet_count, row_count,
+                    [on_reply, encoded_rows = rows.Encode()](runtime::GatewayService& service) {
+                      service.Score({encoded_rows, 1}, on_reply);
+                    });
 }
 
 void OpenLoopLoad::StartBatch() {
@@ -112,7 +102,9 @@ void OpenLoopLoad::SendBatch(const std::shared_ptr<PendingBatch>& batch) {
     if (!batch->is_acknowledged && batch->send_count == send_count) SendBatch(batch);
   };
   scheduler_.Schedule(kBatchTimeout, resend_batch);
-  CallGateway([=, this](runtime::GatewayService& service, NodeId gateway) {
+  const NodeId gateway = path_.DrawGateway();
+  const uint32_t row_count = options_.rows_per_batch * options_.row_scale;
+  path_.SendRequest(gateway, 1, row_count, [=, this](runtime::GatewayService& service) {
     service.Train(batch->request, [=, this](const StatusOr<runtime::TrainReply>& reply) {
       if (!reply.ok()) {
         const uint32_t doubling_count = std::min(batch->send_count - 1, kMaxRetryDoublings);
@@ -120,9 +112,10 @@ void OpenLoopLoad::SendBatch(const std::shared_ptr<PendingBatch>& batch) {
       }
       if (std::exchange(batch->is_acknowledged, true)) return;
       --pending_batch_count_;
-      if (batch->first_send_time >= options_.start_time) {
-        acknowledgement_latencies_.push_back(DrawReplyTime(gateway) - batch->first_send_time);
-      }
+      path_.SendReply(gateway, 1, [this, send_time = batch->first_send_time] {
+        if (send_time < options_.start_time) return;
+        acknowledgement_latencies_.push_back(scheduler_.now() - send_time);
+      });
     });
   });
 }
@@ -136,7 +129,8 @@ double OpenLoopLoad::GetWorstMissShare(Duration window) const {
   for (const ScoreRecord& score : std::span(scores_).subspan(warmup_score_count_)) {
     WindowCounts& counts = windows[(score.send_time - options_.start_time) / window];
     ++counts.score_count;
-    if (!score.is_served || score.latency >= kMissLatency) ++counts.miss_count;
+    if (!score.is_served || score.latency.value_or(kMissLatency) >= kMissLatency)
+      ++counts.miss_count;
   }
   double worst_share = 0;
   for (const auto& [index, counts] : windows) {
@@ -198,10 +192,13 @@ void OpenLoopLoad::PrintGateways() const {
     gateways[score.gateway].latencies.push_back(*score.latency);
     gateways[score.gateway].forwarded_count += score.is_forwarded ? 1 : 0;
   }
-  fmt::print("by gateway, p50/p99 ms/forwarded %:");
+  fmt::print("by gateway, p50/p99 ms/forwarded %/late %:");
   for (const auto& [latencies, forwarded_count] : std::views::values(gateways)) {
-    fmt::print(" {:.0f}/{:.0f}/{}", GetQuantileMilliseconds(latencies, 0.5),
-               GetQuantileMilliseconds(latencies, 0.99), 100 * forwarded_count / latencies.size());
+    const size_t late_count =
+        std::ranges::count_if(latencies, [](Duration latency) { return latency >= kMissLatency; });
+    fmt::print(" {:.0f}/{:.0f}/{}/{}", GetQuantileMilliseconds(latencies, 0.5),
+               GetQuantileMilliseconds(latencies, 0.99), 100 * forwarded_count / latencies.size(),
+               100 * late_count / latencies.size());
   }
   fmt::print("\n");
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "bench/simulation/client_path.h"
 #include "bench/simulation/run_summary.h"
 #include "tests/simulation/simulated_cluster.h"
 #include "tools/traffic/traffic_generator.h"
@@ -23,6 +24,7 @@ struct LoadOptions {
   // Requests before `start_time` are the warm-up, and are not reported.
   TimePoint start_time;
   TimePoint end_time;
+  ClientPathOptions path;
 };
 
 // Sends scores and training batches on Poisson schedules that do not depend on any reply.
@@ -58,10 +60,6 @@ class OpenLoopLoad {
   };
 
   void ScheduleArrivals(double rate, void (OpenLoopLoad::*start_request)());
-  // Runs `call` on a random gateway, after the client's network delay.
-  void CallGateway(std::move_only_function<void(runtime::GatewayService&, NodeId)> call);
-  // When a reply that `gateway` writes now reaches its client.
-  TimePoint DrawReplyTime(NodeId gateway);
   void StartScore();
   void StartBatch();
   void SendBatch(const std::shared_ptr<PendingBatch>& batch);
@@ -74,6 +72,7 @@ class OpenLoopLoad {
   SimulatedCluster& cluster_;
   const LoadOptions options_;
   const tools::TrafficGenerator traffic_;
+  ClientPath path_{scheduler_, cluster_, options_.path};
   uint64_t next_batch_index_ = 0;
   uint32_t pending_batch_count_ = 0;
   std::vector<ScoreRecord> scores_;

@@ -54,6 +54,21 @@ TEST(SimulatedCpuTest, SpeedsAndStallsFollowTheModel) {
   EXPECT_NEAR(std::ranges::max(slowdowns) / std::ranges::min(slowdowns), 3.6, 0.4);
 }
 
+TEST(SimulatedCpuTest, OnlyIdleThreadsWaitForTheWakeupDelay) {
+  const CostModel costs = MakeUniformCosts();
+  Scheduler scheduler(1, nullptr);
+  SimulatedCpu cpu(scheduler, costs, /*has_network_core=*/false);
+  cpu.set_mean_wakeup_delay(1ms);
+  Duration delay_sum{};
+  for (int index = 0; index < 10'000; ++index) {
+    delay_sum += cpu.DrawStartTime(TimePoint(2s), TimePoint(1s)) - TimePoint(2s);
+  }
+  EXPECT_NEAR(ToSeconds(delay_sum), 10, 0.5);
+  const TimePoint start_time = cpu.WakeEventLoop();
+  EXPECT_GT(start_time, TimePoint(50us));
+  EXPECT_EQ(cpu.ChargeTime(Thread::kNetwork, 1ms), start_time + 1ms);
+}
+
 TEST(SimulatedLinksTest, OnlyKeptLinksReopenAfterARestart) {
   SimulatedLinks links(3);
   EXPECT_TRUE(links.DialLink(NodeId(0), NodeId(1), TimePoint(1s)));

@@ -199,8 +199,9 @@ TimePoint SimulatedCluster::OpenLink(NodeId sender, NodeId receiver) {
 
 void SimulatedCluster::SendOnNetworkThread(Packet packet) {
   const TimePoint open_time = OpenLink(packet.sender, packet.receiver);
-  const TimePoint send_time =
-      GetMachine(packet.sender).cpu->ChargeMessage(Thread::kNetwork, *packet.charged_size);
+  SimulatedCpu& cpu = *GetMachine(packet.sender).cpu;
+  const TimePoint send_time = cpu.DrawHostExitTime(
+      Direction::kOut, cpu.ChargeMessage(Thread::kNetwork, *packet.charged_size));
   StartTransit(std::move(packet), std::max(open_time, send_time));
 }
 
@@ -224,8 +225,17 @@ void SimulatedCluster::HandleArrival(Packet packet) {
   }
   if (interceptor_ && !interceptor_(sender, receiver, packet.message)) return;
   if (!packet.charged_size || !IsUp(receiver)) return PostPacket(std::move(packet));
+  const TimePoint entry_time =
+      GetMachine(receiver).cpu->DrawHostExitTime(Direction::kIn, scheduler_.now());
+  if (entry_time == scheduler_.now()) return ReceiveOnNetworkThread(std::move(packet));
+  scheduler_.ScheduleAt(entry_time, [this, packet = std::move(packet)]() mutable {
+    ReceiveOnNetworkThread(std::move(packet));
+  });
+}
+
+void SimulatedCluster::ReceiveOnNetworkThread(Packet packet) {
   const TimePoint receive_time =
-      GetMachine(receiver).cpu->ChargeMessage(Thread::kNetwork, *packet.charged_size);
+      GetMachine(packet.receiver).cpu->ChargeMessage(Thread::kNetwork, *packet.charged_size);
   scheduler_.ScheduleAt(receive_time, [this, packet = std::move(packet)]() mutable {
     PostPacket(std::move(packet));
   });

@@ -113,6 +113,7 @@ class SimulatedCluster final : private ProcessHost {
   void SendOnNetworkThread(Packet packet);
   void StartTransit(Packet packet, TimePoint departure_time);
   void HandleArrival(Packet packet);
+  void ReceiveOnNetworkThread(Packet packet);
   void PostPacket(Packet packet);
   void ReportLinkFailure(NodeId node, NodeId peer);
   void HandleWrite(const std::string& bytes, bool is_late);

@@ -2,9 +2,18 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 namespace neurocut::simulation {
 namespace {
+
+// Fitted to the delays between two threads of a gateway with 150% steal time.
+constexpr double kWakeupDelaySigma = 1.1;
+
+double DrawStandardNormal(Random& random) {
+  const double radius = std::sqrt(-2 * std::log1p(-random.DrawFraction()));
+  return radius * std::cos(2 * std::numbers::pi * random.DrawFraction());
+}
 
 Duration ScaleDuration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -22,6 +31,24 @@ SimulatedCpu::SimulatedCpu(Scheduler& scheduler, const CostModel& costs, bool ha
     DrawNextStall(core);
   }
   cores_.assign(has_network_core ? 2 : 1, core);
+  wakeup_random_ = Random(core.stall_random.DrawBits());
+}
+
+TimePoint SimulatedCpu::DrawStartTime(TimePoint time, TimePoint idle_time) {
+  if (idle_time >= time || mean_wakeup_delay_ == 0ns) return std::max(time, idle_time);
+  const double exponent = DrawStandardNormal(wakeup_random_) - kWakeupDelaySigma / 2;
+  return time + ScaleDuration(mean_wakeup_delay_, std::exp(kWakeupDelaySigma * exponent));
+}
+
+TimePoint SimulatedCpu::DrawHostExitTime(Direction direction, TimePoint time) {
+  if (mean_wakeup_delay_ == 0ns) return time;
+  TimePoint& idle_time = host_idle_times_.at(std::to_underlying(direction));
+  return idle_time = DrawStartTime(time, idle_time);
+}
+
+TimePoint SimulatedCpu::WakeEventLoop() {
+  const bool is_delayed = mean_wakeup_delay_ != 0ns && cores_.front().idle_time < scheduler_.now();
+  return is_delayed ? ChargeTime(Thread::kEventLoop, 0ns) : scheduler_.now();
 }
 
 void SimulatedCpu::DrawNextStall(Core& core) const {
@@ -38,7 +65,7 @@ TimePoint SimulatedCpu::ChargeTime(Thread thread, Duration cost) {
   const bool is_event_loop = thread == Thread::kEventLoop;
   Core& core = is_event_loop ? cores_.front() : cores_.back();
   if (core.idle_time < scheduler_.now()) {
-    core.idle_time = scheduler_.now();
+    core.idle_time = DrawStartTime(scheduler_.now(), core.idle_time);
     cost += costs_.wakeup_cost;
   }
   Duration remaining_time = ScaleDuration(cost, slowdown_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -10,6 +11,7 @@
 namespace neurocut::simulation {
 
 enum class Thread { kEventLoop, kNetwork };
+enum class Direction { kIn, kOut };
 
 // Stalls are not included.
 struct CpuUsage {
@@ -29,7 +31,16 @@ class SimulatedCpu {
   double slowdown() const { return slowdown_; }
   const CpuUsage& usage() const { return usage_; }
   CpuUsage TakeUsage() { return std::exchange(usage_, {}); }
+  // On a busy host, an idle core or host thread that gets work first waits for a log-normal time
+  // with this mean (journal/wakeup-delays.md).
+  void set_mean_wakeup_delay(Duration delay) { mean_wakeup_delay_ = delay; }
 
+  // When a thread that gets work at `time` starts it, if it has earlier work until `idle_time`.
+  TimePoint DrawStartTime(TimePoint time, TimePoint idle_time);
+  // When the host's network thread has passed on a packet that it gets at `time`.
+  TimePoint DrawHostExitTime(Direction direction, TimePoint time);
+  // Returns the end of the event loop's wakeup delay, or the present time if it has none.
+  TimePoint WakeEventLoop();
   // These two return the time at which `thread` has done the charged work.
   TimePoint ChargeTime(Thread thread, Duration cost);
   TimePoint ChargeMessage(Thread thread, uint64_t byte_count);
@@ -56,6 +67,9 @@ class SimulatedCpu {
   double slowdown_;
   std::vector<Core> cores_;  // The event loop runs on the first, the network thread on the last.
   CpuUsage usage_;
+  Duration mean_wakeup_delay_{};
+  Random wakeup_random_{0};
+  std::array<TimePoint, 2> host_idle_times_ = {kDistantPast, kDistantPast};  // By Direction.
 };
 
 }  // namespace neurocut::simulation

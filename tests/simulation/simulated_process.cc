@@ -63,8 +63,10 @@ void SimulatedProcess::RequestIteration() {
 }
 
 void SimulatedProcess::RunIteration() {
-  if (scheduler_.now() < machine_.stall_end_time) {
-    return ScheduleWhileAlive(machine_.stall_end_time,
+  TimePoint start_time = machine_.stall_end_time;
+  if (machine_.cpu && start_time <= scheduler_.now()) start_time = machine_.cpu->WakeEventLoop();
+  if (scheduler_.now() < start_time) {
+    return ScheduleWhileAlive(start_time,
                               [](SimulatedProcess& process) { process.RunIteration(); });
   }
   is_in_iteration_ = true;
