@@ -1,5 +1,7 @@
 // The bodies of score, train and inference requests. The first byte of the input is the BodyType,
 // and the second the number of bytes of binary tensor data at the end.
+#include <absl/strings/str_replace.h>
+
 #include <nlohmann/json.hpp>
 
 #include "api/body_parser.h"
@@ -44,10 +46,12 @@ void TestInput(std::string_view input) {
     CheckRows(train.rows, train.labels.size());
   }
   if (type == api::BodyType::kGrpcInference) return;
-  // An independent parser must accept the same text, apart from numbers beyond float64.
+  // An independent parser must accept the same text, apart from numbers beyond float64 and the NaN
+  // that an inference request may have for a missing value.
+  std::string text(content.substr(0, content.size() - (has_binary_data ? binary_size : 0)));
+  if (type == api::BodyType::kRestInference) absl::StrReplaceAll({{"NaN", " 0 "}}, &text);
   try {
-    std::ignore = nlohmann::json::parse(
-        content.substr(0, content.size() - (has_binary_data ? binary_size : 0)));
+    std::ignore = nlohmann::json::parse(text);
   } catch (const nlohmann::json::out_of_range&) {
     return;
   }

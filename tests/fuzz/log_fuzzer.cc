@@ -23,7 +23,8 @@ void TestAppliedBatchTable(const wire::AppliedBatchTableSnapshot& snapshot) {
     }
   }
   wire::AppliedBatchTableSnapshot copy = applied_batch_table->MakeSnapshot();
-  *copy.mutable_pages() = snapshot.pages();
+  // Not snapshot.pages(): a migration rewrites them.
+  for (const auto& page : applied_batch_table->pages()) copy.add_pages()->assign(page->bytes());
   NEUROCUT_CHECK(replication::AppliedBatchTable::FromSnapshot(copy).ok());
 }
 
