@@ -34,7 +34,7 @@ TimePoint ClientPath::ChargeHttpThread(NodeId gateway, Duration cost) {
 }
 
 void ClientPath::SendRequest(NodeId gateway, double packet_count, uint32_t row_count,
-                             std::function<void(runtime::GatewayService&)> call) {
+                             const std::function<void(runtime::GatewayService&)>& call) {
   const Duration http_cost =
       GetPacketCost(CostModel().event_loop, packet_count, row_count) + row_count * kParseCostPerRow;
   const auto parse_request = [=, this] {

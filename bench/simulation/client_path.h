@@ -25,7 +25,7 @@ class ClientPath {
   NodeId DrawGateway();
   // The counts are of real packets and rows. Runs `call` as SimulatedCluster::CallGateway does.
   void SendRequest(NodeId gateway, double packet_count, uint32_t row_count,
-                   std::function<void(runtime::GatewayService&)> call);
+                   const std::function<void(runtime::GatewayService&)>& call);
   // Call it on the gateway's event loop.
   void SendReply(NodeId gateway, double packet_count, runtime::Callback on_arrival);
 
