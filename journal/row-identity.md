@@ -45,7 +45,9 @@ A run that skipped rows by id or statement gives no such proof, because the skip
   One bit would not do, because JavaScript also changes an id that is a float64. Any two contents conflict, so a row costs three more queries, and 2.1 to 2.8 million such ids are remembered.
   pandas' CSV parser misses the nearest float64 by a few units in the last place. A tolerance would multiply the queries and the refusals, so its result is computed, and gets a fourth key where it differs.
   A counter is exempt only where the ids of one float64 have no gap, since a rounded id leaves one. Two events with equal label, fields and time whose ids are a float64 and a near integer are refused.
-  Not found: a copy whose fields have changed too, and another parser that misses the nearest float64.
+  Not found: a copy whose fields have changed too, another parser that misses the nearest float64, and a few ids that were rounded to 15 digits and then written as a float64's exact value.
+- A table that was cast to float32 was learned again, with all its ids over 2^24 changed. A rounding key would halve the remembered ids of most tables, and would miss a copy whose times were cast too.
+  A cast changes a whole column, so the rule on the column now counts the zero bits of float32 values as it counts zero digits. Ids of under eight significant digits are no evidence, or a counter in steps of ten would be refused.
 - An empty model learned the overlap of two files of one command twice. Overlapping time ranges alone are no evidence, since part files interleave, and equal rows without a time are none either.
   An equal row with an equal time is, and so is a file that is a prefix of another. `--assume new` does not override that, because jobs beside a stream always pass it.
 - A remembered statement counted as proof, and so overrode a later statement that corrected it.

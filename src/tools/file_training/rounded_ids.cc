@@ -9,6 +9,7 @@
 #include <bit>
 #include <charconv>
 #include <cmath>
+#include <concepts>
 #include <limits>
 #include <string>
 #include <utility>
@@ -22,8 +23,8 @@ constexpr size_t kSpreadsheetDigitCount = 15;
 constexpr uint64_t kMinPrefix = 100'000'000'000'000;
 // Each digit of an exact id is zero with a probability of about 0.1. A file has one chance at the
 // first count, and one for each row at the second.
-constexpr uint64_t kMinZeroCountOfFile = 4;
-constexpr uint64_t kMinZeroCountOfRun = 20;
+constexpr double kMinDigitCountOfFile = 4;
+constexpr double kMinDigitCountOfRun = 20;
 constexpr double kMinSharedFloat = 0x1p53;
 // The content of a float64 key is this plus the FloatFormat. That of a 15-digit key is 0 or 1.
 constexpr uint64_t kFloatKeyContent = 4;
@@ -38,9 +39,16 @@ IdRange GetPreviousRange(const LongId& id) {
   return {id.prefix - 1, id.suffix_size};
 }
 
+// Without the sign and leading zeros. Empty if `normalized_id` is no integer.
+std::string_view GetIntegerDigits(std::string_view normalized_id) {
+  const std::string_view digits =
+      normalized_id.substr(std::min(normalized_id.find_first_not_of("+-0"), normalized_id.size()));
+  return std::ranges::all_of(digits, absl::ascii_isdigit) ? digits : "";
+}
+
 // Returns the integer `value` as std::to_chars rounds it for `options`, padded with zeros.
 template <typename... Options>
-std::string FormatInteger(double value, Options... options) {
+std::string FormatInteger(std::floating_point auto value, Options... options) {
   std::array<char, std::numeric_limits<double>::max_exponent10 + 1> buffer{};
   const auto result = std::to_chars(buffer.begin(), buffer.end(), value, options...);
   std::string text(buffer.begin(), result.ptr);
@@ -95,12 +103,8 @@ void MarkCounterIdsAsExactFloats(std::span<LongId> file_ids) {
 }  // namespace
 
 LongId LongId::Parse(std::string_view normalized_id) {
-  const std::string_view digits =
-      normalized_id.substr(std::min(normalized_id.find_first_not_of("+-0"), normalized_id.size()));
-  if (digits.size() <= kSpreadsheetDigitCount ||
-      !std::ranges::all_of(digits, absl::ascii_isdigit)) {
-    return {};
-  }
+  const std::string_view digits = GetIntegerDigits(normalized_id);
+  if (digits.size() <= kSpreadsheetDigitCount) return {};
   const std::string_view suffix = digits.substr(kSpreadsheetDigitCount);
   LongId id{.suffix_size = static_cast<uint32_t>(suffix.size())};
   for (const char digit : digits.substr(0, kSpreadsheetDigitCount)) {
@@ -167,22 +171,50 @@ void MarkCounterIdsAsExact(std::span<LongId> file_ids) {
   }
 }
 
+void RegularRunFinder::AddRegularId(uint64_t row_index, double digit_count) {
+  if (digit_count_ == 0) first_row_ = row_index;
+  digit_count_ += digit_count;
+}
+
+void RegularRunFinder::AddIrregularId() {
+  has_irregular_id_ = true;
+  if (digit_count_ < kMinDigitCountOfRun) digit_count_ = 0;
+}
+
+std::optional<uint64_t> RegularRunFinder::FindFirstRow() const {
+  const double min_count = has_irregular_id_ ? kMinDigitCountOfRun : kMinDigitCountOfFile;
+  return digit_count_ >= min_count ? std::optional(first_row_) : std::nullopt;
+}
+
+void Float32IdFinder::AddId(uint64_t row_index, std::string_view normalized_id) {
+  constexpr int kBitCount = std::numeric_limits<float>::digits;
+  // Round numbers with fewer significant digits are common among exact ids, and survive a cast.
+  constexpr size_t kMinSignificantDigitCount = 8;
+  const std::string_view digits = GetIntegerDigits(normalized_id);
+  float value = 0;
+  std::from_chars(digits.begin(), digits.end(), value);
+  if (value <= 1 << kBitCount) return;
+  if (digits != FormatInteger(value, std::chars_format::scientific) &&
+      digits != FormatInteger(value, std::chars_format::fixed, 0) &&
+      digits != FormatInteger(double{value}, std::chars_format::scientific)) {
+    return runs_.AddIrregularId();
+  }
+  if (std::exchange(previous_value_, value) != value &&
+      digits.find_last_not_of('0') + 1 >= kMinSignificantDigitCount) {
+    runs_.AddRegularId(row_index, (std::ilogb(value) + 1 - kBitCount) * std::log10(2.0));
+  }
+}
+
 std::optional<uint64_t> FindRoundedRun(std::span<const LongId> file_ids) {
-  bool has_exact_id = false;
-  uint64_t first_index = 0;
-  uint64_t zero_count = 0;
+  RegularRunFinder runs;
   LongId previous_id;
   for (uint64_t index = 0; index < file_ids.size(); ++index) {
     const LongId& id = file_ids[index];
     // A repeated row is no further evidence.
     if (!id.is_long() || id == std::exchange(previous_id, id)) continue;
-    if (zero_count == 0) first_index = index;
-    zero_count = id.may_be_rounded() ? zero_count + id.suffix_size : 0;
-    has_exact_id |= !id.may_be_rounded();
-    if (zero_count >= kMinZeroCountOfRun) return first_index;
+    id.may_be_rounded() ? runs.AddRegularId(index, id.suffix_size) : runs.AddIrregularId();
   }
-  if (has_exact_id || zero_count < kMinZeroCountOfFile) return std::nullopt;
-  return first_index;
+  return runs.FindFirstRow();
 }
 
 }  // namespace neurocut::tools

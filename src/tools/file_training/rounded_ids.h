@@ -48,6 +48,32 @@ KeyList ListCounterpartKeys(runtime::RowKey rounding_key);
 // to be part of a counter. Consecutive rows of a counter may have equal values.
 void MarkCounterIdsAsExact(std::span<LongId> file_ids);
 
+// Finds a run of a file's ids that are more regular than chance explains.
+class RegularRunFinder {
+ public:
+  // A fraction of 10^-`digit_count` of all exact ids would be as regular as that of `row_index`.
+  void AddRegularId(uint64_t row_index, double digit_count);
+  void AddIrregularId();
+  // The first row of the run, or absent if there is none.
+  std::optional<uint64_t> FindFirstRow() const;
+
+ private:
+  uint64_t first_row_ = 0;
+  double digit_count_ = 0;
+  bool has_irregular_id_ = false;
+};
+
+// Finds ids that were cast to float32. A cast changes a whole column, and often the times too.
+class Float32IdFinder {
+ public:
+  void AddId(uint64_t row_index, std::string_view normalized_id);
+  std::optional<uint64_t> FindFirstRow() const { return runs_.FindFirstRow(); }
+
+ private:
+  RegularRunFinder runs_;
+  float previous_value_ = 0;
+};
+
 // Returns the index of the first of a run of ids that has more trailing zeros than chance explains.
 // This finds a copy whose values have changed too, and which thus shares no key with its original.
 std::optional<uint64_t> FindRoundedRun(std::span<const LongId> file_ids);

@@ -107,6 +107,7 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
   const auto get_cell = [&](const std::string& text) {
     return reader.options().has_decimal_comma ? ReplaceDecimalComma(text).value_or(text) : text;
   };
+  Float32IdFinder float32_ids;
   uint64_t prefix_hash = 0;
   for (RequestRow row;;) {
     ASSIGN_OR_RETURN(const bool has_row, reader.ReadRow(row));
@@ -125,6 +126,7 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
         long_ids_.resize(row_count());
         long_ids_.push_back(id);
       }
+      float32_ids.AddId(row_count(), identity->normalized_id);
       keys_.push_back(identity->key);
       second_value_hashes_.push_back(identity->second_value_hash);
     } else if (time && has_several_inputs_) {
@@ -149,6 +151,7 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
   file.end = row_count();
   const auto long_ids = std::span(long_ids_).subspan(std::min(file.begin, long_ids_.size()));
   if (const auto index = FindRoundedRun(long_ids)) file.rounded_id_row = file.begin + *index;
+  file.float32_id_row = float32_ids.FindFirstRow();
   MarkCounterIdsAsExact(long_ids);
   file.spelling_error = CheckSpellings(
       features, spellings, {file.row_count() - file.positive_count, file.positive_count});

@@ -29,6 +29,7 @@ struct SpooledFile {
   bool may_be_truncated = false;           // That of its last TableRow.
   Status spelling_error;                   // See SpellingCounter.
   std::optional<uint64_t> rounded_id_row;  // See FindRoundedRun.
+  std::optional<uint64_t> float32_id_row;  // See Float32IdFinder.
 };
 
 // A validated copy of all rows of a command's inputs, in an unnamed temporary file. It lets a pipe

@@ -171,14 +171,18 @@ Status CheckInputs(const RowSpool& spool, const TrainOptions& options,
                      api::QuoteExcerpt(*options.table.positive_value));
   }
   for (const SpooledFile& file : spool.files()) {
-    if (!file.rounded_id_row || statements.are_ids_exact) continue;
+    const std::optional<uint64_t> row =
+        file.rounded_id_row ? file.rounded_id_row : file.float32_id_row;
+    if (!row || statements.are_ids_exact) continue;
     return MakeError(StatusCode::kInvalidArgument,
-                     "from {} on, the ids in the column {} have only zeros after their 15th digit. "
-                     "A spreadsheet rounds longer numbers like that, and rows with changed ids "
+                     "from {} on, the ids in the column {} {}, and rows with changed ids "
                      "could be learned twice. Train the original file, or import the column as "
                      "text. Pass --assume exact-ids if these are the original ids",
-                     spool.FormatLines({*file.rounded_id_row}),
-                     api::QuoteExcerpt(spool.id_column()));
+                     spool.FormatLines({*row}), api::QuoteExcerpt(spool.id_column()),
+                     file.rounded_id_row
+                         ? "have only zeros after their 15th digit. A spreadsheet rounds longer "
+                           "numbers like that"
+                         : "are float32 values. A cast to float32 rounds integers over 16777216");
   }
   if (statements.learned_row_count > spool.row_count()) {
     return MakeError(StatusCode::kInvalidArgument,

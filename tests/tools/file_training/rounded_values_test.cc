@@ -82,7 +82,7 @@ TEST_F(RoundedValuesTest, SingleRoundedIdIsRefusedInEitherOrderAndWithinAFile) {
       {"4111222233334447", "4111222233334450"},
       {"-41112222333344412", "-41112222333344400"},
       {"9999999999999996", "10000000000000000"},
-      {"9007199254740993", "9007199254740992"},
+      {"9007199254740995", "9007199254740996"},
       // The exact value of the float64, its shortest digits, and 17 digits.
       {"1234567890123456789", "1234567890123456768"},
       {"1234567890123456789", "1234567890123456800"},
@@ -92,7 +92,7 @@ TEST_F(RoundedValuesTest, SingleRoundedIdIsRefusedInEitherOrderAndWithinAFile) {
       {"9876543210987655001", "9876543210987655200"},
       {"9876543210987655168", "9876543210987655000"},
       {"6295451486778761695", "6295451486778761216"},  // As pandas parses it.
-      {"18446744073709551615", "18446744073709551616"},
+      {"22345678901234567890", "22345678901234569216"},
       {"99999999999999999999999", "99999999999999991611392"}};
   for (const auto& [exact_id, rounded_id] : id_pairs) {
     for (const bool is_copy_first : {false, true}) {
@@ -191,17 +191,44 @@ TEST_F(RoundedValuesTest, IdsThatOnlyLookRoundedPassWithAStatement) {
 }
 
 TEST_F(RoundedValuesTest, OrdinaryIdsDoNotLookRounded) {
-  std::array<std::vector<LongId>, 5> columns;
+  std::array<std::vector<LongId>, 8> columns;
+  std::array<Float32IdFinder, 8> float32_finders;
   for (uint64_t index = 0; index < 200'000; ++index) {
     const std::array ids = {fmt::to_string(1'000'000'000'000'000'000 + index),
                             fmt::to_string(random.DrawBelow(10'000'000'000'000'000)),
                             fmt::to_string(random.DrawBelow(uint64_t{1} << 41) << 22),
                             fmt::format("{:020}", index * 100'000),
-                            fmt::format("tx{}0000000000000000", index)};
-    for (size_t slot = 0; slot < ids.size(); ++slot)
+                            fmt::format("tx{}0000000000000000", index),
+                            fmt::to_string(16'700'000 + index),
+                            fmt::to_string(20'000'000 + 10 * index),
+                            fmt::to_string(random.DrawBelow(100'000'000))};
+    for (size_t slot = 0; slot < ids.size(); ++slot) {
       columns[slot].push_back(LongId::Parse(ids[slot]));
+      float32_finders[slot].AddId(index, ids[slot]);
+    }
   }
   for (const std::vector<LongId>& column : columns) EXPECT_FALSE(FindRoundedRun(column));
+  for (const Float32IdFinder& finder : float32_finders) EXPECT_FALSE(finder.FindFirstRow());
+}
+
+TEST_F(RoundedValuesTest, CopyWithFloat32IdsIsRefused) {
+  for (const size_t min_id : {size_t{20'000'000}, size_t{500'000'000}, size_t{300'000'000'000}}) {
+    std::string original_text;
+    std::array<std::string, 2> copy_texts;
+    for (size_t index = 0; index < 100; ++index) {
+      const size_t id = min_id + random.DrawBelow(min_id);
+      const auto value = static_cast<float>(id);
+      original_text += FormatRow(id, "1");
+      copy_texts[0] += FormatRow(static_cast<size_t>(value), "1");
+      copy_texts[1] += fmt::format("{:.1f},1,0\n", std::stod(fmt::format("{}", value)));
+    }
+    ASSERT_EQ(TrainRows(original_text).value().applied_row_count, 100);
+    for (const std::string& text : {copy_texts[0], copy_texts[1], original_text + copy_texts[0]}) {
+      EXPECT_THAT(GetMessage(TrainRows(text, {"new"}).status()),
+                  testing::ContainsRegex("float32 values.*--assume exact-ids"));
+    }
+  }
+  EXPECT_EQ(service.GetAppliedLogits().size(), 300);
 }
 
 TEST_F(RoundedValuesTest, EachReadingOfATinyFloat32IsTheSameRow) {
