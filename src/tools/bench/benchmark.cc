@@ -187,6 +187,7 @@ std::vector<LoadPlan> PlanThreads(const BenchmarkOptions& options,
         .score_rate = score_rate / thread_count,
         .train_rate = train_rate / thread_count,
         .start_time = start_time,
+        .warmup = 1s * settings.warmup_seconds(),
         .end_time = start_time + 1s * (settings.warmup_seconds() + settings.duration_seconds()),
         .drain_timeout = options.drain_timeout,
     });
@@ -200,15 +201,23 @@ std::vector<LoadPlan> PlanThreads(const BenchmarkOptions& options,
 }
 
 void CollectResults(std::span<const std::unique_ptr<LoadThread>> threads,
-                    history::History& history) {
+                    std::span<const Endpoint> endpoints, history::History& history) {
+  const auto merge_into = [](std::span<IntervalStatistics> totals,
+                             std::span<const IntervalStatistics> parts) {
+    for (size_t index = 0; index < parts.size(); ++index) totals[index].Merge(parts[index]);
+  };
+  std::vector<IntervalStatistics> gateways(endpoints.size());
   std::vector<IntervalStatistics> seconds(history.settings().warmup_seconds() +
                                           history.settings().duration_seconds());
   for (const auto& thread : threads) {
     thread->MoveToHistory(history);
-    const std::vector<IntervalStatistics>& thread_seconds = thread->recorder().seconds();
-    for (size_t second = 0; second < thread_seconds.size(); ++second) {
-      seconds[second].Merge(thread_seconds[second]);
-    }
+    merge_into(seconds, thread->recorder().seconds());
+    merge_into(gateways, thread->recorder().gateways());
+  }
+  for (size_t index = 0; index < endpoints.size(); ++index) {
+    history::GatewayRecord& record = *history.add_gateways();
+    record.set_url(endpoints[index].url.ToString());
+    *record.mutable_outcomes() = gateways[index].Encode();
   }
   for (const IntervalStatistics& statistics : seconds) *history.add_seconds() = statistics.Encode();
 }
@@ -246,7 +255,7 @@ StatusOr<history::History> RunBenchmark(std::span<const Endpoint> endpoints,
   }
   RunMonitor(endpoints, initial_status, pauser ? &*pauser : nullptr, options.on_message, history)
       .Run(threads);
-  CollectResults(threads, history);
+  CollectResults(threads, endpoints, history);
 
   // The first client's connection may have reached the gateway's idle timeout.
   BlockingClient final_client({endpoints.begin(), endpoints.end()},

@@ -27,6 +27,7 @@ GatewayPool::GatewayPool(boost::asio::io_context& io_context, std::span<const En
     : io_context_(io_context),
       options_(options),
       on_outcome_(std::move(on_outcome)),
+      gateway_count_(endpoints.size()),
       links_(endpoints.size() * options.connections_per_gateway),
       selected_index_(first_index % links_.size()) {
   for (size_t index = 0; index < links_.size(); ++index) {
@@ -121,8 +122,7 @@ void GatewayPool::SendProbe(size_t link_index, TimePoint now) {
 }
 
 void GatewayPool::CloseIdleLinks(size_t link_index) {
-  const size_t gateway_count = links_.size() / options_.connections_per_gateway;
-  for (size_t index = link_index % gateway_count; index < links_.size(); index += gateway_count) {
+  for (size_t index = GetGatewayIndex(link_index); index < links_.size(); index += gateway_count_) {
     const Link& link = links_[index];
     if (link.state == LinkState::kOpen && link.requests.empty()) CloseLink(index, {});
   }

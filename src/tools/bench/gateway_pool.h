@@ -72,6 +72,9 @@ class GatewayPool {
   void AbandonRequests();
 
   size_t connection_count() const { return links_.size(); }
+  size_t GetGatewayIndex(size_t connection_index) const {
+    return connection_index % gateway_count_;
+  }
   size_t outstanding_count() const { return outstanding_count_; }
 
  private:
@@ -97,6 +100,7 @@ class GatewayPool {
   boost::asio::io_context& io_context_;
   PoolOptions options_;
   OutcomeHandler on_outcome_;
+  size_t gateway_count_;
   std::vector<Link> links_;
   size_t selected_index_;
   size_t outstanding_count_ = 0;

@@ -12,7 +12,7 @@ constexpr double kDriftPeriodSeconds = 10;
 
 LoadThread::LoadThread(const LoadPlan& plan, std::span<const Endpoint> endpoints,
                        const RowSource& rows)
-    : recorder_(plan.start_time),
+    : recorder_(plan.start_time, plan.warmup),
       score_driver_(CreateContext(plan, /*is_training=*/false, endpoints, rows)),
       train_driver_(CreateContext(plan, /*is_training=*/true, endpoints, rows), plan.producer_ids),
       drain_timeout_(plan.drain_timeout),

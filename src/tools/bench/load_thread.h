@@ -21,6 +21,7 @@ struct LoadPlan {
   double train_rate = 0;  // This thread's rows a second.
   std::vector<std::string> producer_ids;
   TimePoint start_time;
+  Duration warmup{};
   TimePoint end_time;
   Duration drain_timeout{};  // How long requests may still complete after the schedule ends.
 };

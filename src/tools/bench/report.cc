@@ -235,6 +235,24 @@ Report DescribePauses(Histories histories) {
   return pauses;
 }
 
+Report DescribeGateways(Histories histories) {
+  std::map<std::string, IntervalStatistics> totals;
+  for (const history::History& history : histories) {
+    for (const history::GatewayRecord& record : history.gateways()) {
+      totals[record.url()].Merge(IntervalStatistics::Decode(record.outcomes()));
+    }
+  }
+  Report gateways = Report::array();
+  for (const auto& [url, total] : totals) {
+    gateways.push_back(
+        {{"url", url},
+         {"request_count", total.GetRequestCount()},
+         {"miss_fraction", total.GetMissFraction()},
+         {"latency", DescribeLatencies(total.score_latencies, total.GetFailureCount())}});
+  }
+  return gateways;
+}
+
 Report DescribeTimeline(Seconds seconds, const TrainingTotals& totals) {
   Report timeline = Report::array();
   for (size_t second = 0; second < seconds.size(); ++second) {
@@ -310,6 +328,7 @@ StatusOr<Report> BuildReport(Histories histories) {
                 {"process_count", settings.process_count()},
                 {"history_count", histories.size()},
                 {"scoring", scoring},
+                {"gateways", DescribeGateways(histories)},
                 {"training", training},
                 {"longest_version_gap_ms", ConvertLatency(FindLongestVersionGap(histories))},
                 {"pauses", DescribePauses(histories)},

@@ -50,6 +50,15 @@ void AppendScoring(const Report& scoring, std::string& text) {
              FormatMilliseconds(scoring.at("max_send_delay_ms")));
 }
 
+void AppendGateways(const Report& gateways, std::string& text) {
+  if (gateways.size() < 2) return;
+  for (const Report& gateway : gateways) {
+    AppendLine(text, "  gateway", "{}: {:.0f} requests, {:.2f}% misses; {}",
+               gateway.at("url").get<std::string>(), GetNumber(gateway, "request_count"),
+               100 * GetNumber(gateway, "miss_fraction"), FormatLatencies(gateway.at("latency")));
+  }
+}
+
 void AppendTraining(const Report& training, std::string& text) {
   AppendLine(text, "Training", "{:.0f} batches, {:.0f} unacknowledged; {:.0f} rows a second",
              GetNumber(training, "batch_count"), GetNumber(training, "unacknowledged_count"),
@@ -77,7 +86,10 @@ std::string FormatReport(const Report& report) {
     AppendLine(text, "Processes", "the figures cover {:.0f} of {:.0f}",
                GetNumber(report, "history_count"), GetNumber(report, "process_count"));
   }
-  if (report.at("score_rate") > 0) AppendScoring(report.at("scoring"), text);
+  if (report.at("score_rate") > 0) {
+    AppendScoring(report.at("scoring"), text);
+    AppendGateways(report.at("gateways"), text);
+  }
   if (report.at("train_rate") > 0) AppendTraining(report.at("training"), text);
   AppendLine(text, "Longest version gap", "{}",
              FormatMilliseconds(report.at("longest_version_gap_ms")));

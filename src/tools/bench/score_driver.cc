@@ -94,15 +94,21 @@ void ScoreDriver::HandleOutcome(const PoolOutcome& outcome) {
   if (outcome.failure_code == kNotProcessedCode) {
     return unprocessed_requests_.push_back(outcome.request);
   }
-  if (!outcome.failure_code.empty()) return RecordFailure(scheduled_time, outcome.failure_code);
-  const ParsedReply* reply = parser_.ParseScoreReply(outcome.response.body);
-  if (reply == nullptr || reply->scores.size() != 1) {
-    return RecordFailure(scheduled_time, "invalid_reply");
+  std::string_view failure_code = outcome.failure_code;
+  if (failure_code.empty()) {
+    const ParsedReply* reply = parser_.ParseScoreReply(outcome.response.body);
+    if (reply != nullptr && reply->scores.size() == 1) {
+      RecordScore(outcome, *reply);
+    } else {
+      failure_code = "invalid_reply";
+    }
   }
-  context_.recorder.Record(scheduled_time, [&](IntervalStatistics& statistics) {
-    statistics.AddScore(outcome.reply_time - scheduled_time);
-  });
-  RecordScore(outcome, *reply);
+  context_.recorder.RecordForGateway(pool_.GetGatewayIndex(outcome.connection_index),
+                                     scheduled_time, [&](IntervalStatistics& statistics) {
+                                       if (!failure_code.empty())
+                                         return statistics.AddScoreFailure(failure_code);
+                                       statistics.AddScore(outcome.reply_time - scheduled_time);
+                                     });
 }
 
 void ScoreDriver::RecordScore(const PoolOutcome& outcome, const ParsedReply& reply) {

@@ -16,7 +16,7 @@ namespace neurocut::tools {
 namespace {
 
 constexpr std::string_view kMagic = "NCUTHIST";
-constexpr uint32_t kFormatVersion = 3;  // Format 1 has no admin actions.
+constexpr uint32_t kFormatVersion = 4;  // Format 1 has no admin actions.
 constexpr int kCompressionLevel = 6;
 constexpr size_t kMaxMessageSize = (size_t{1} << 31) - 1;  // The limit of protobuf.
 

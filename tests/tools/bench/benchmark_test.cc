@@ -112,6 +112,19 @@ TEST_F(BenchmarkTest, HistoryReproducesEverythingThatWasSentAndReceived) {
   EXPECT_EQ(last.digest(), ~last.version());
 }
 
+TEST_F(BenchmarkTest, ReportHasEachGatewaysRequestsAfterTheWarmup) {
+  StartCluster({}, 2);
+  options_.settings.set_warmup_seconds(1);
+  RunLoad();
+  ASSERT_EQ(report_["gateways"].size(), 2);
+  uint64_t request_count = 0;
+  for (const Report& gateway : report_["gateways"]) {
+    request_count += gateway["request_count"].get<uint64_t>();
+    EXPECT_THAT(FormatReport(report_), HasSubstr(gateway["url"].get<std::string>()));
+  }
+  EXPECT_EQ(report_["scoring"]["request_count"], request_count);
+}
+
 TEST_F(BenchmarkTest, BatchesAreResentUntilAcknowledged) {
   StartCluster({.train_errors = {StatusCode::kResourceExhausted, StatusCode::kUnavailable,
                                  StatusCode::kDeadlineExceeded}});
