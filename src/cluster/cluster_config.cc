@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <set>
 #include <span>
 
@@ -93,23 +92,16 @@ Status ValidatePartitions(const ClusterConfig& config) {
   return OkStatus();
 }
 
-runtime::ReplicaGroups BuildReplicaGroups(const ClusterConfig& config) {
+std::vector<PartitionId> ListServerPartitions(const ClusterConfig& config) {
   std::vector<PartitionId> server_partitions;
   for (const NodeConfig& node : config.nodes) {
     if (node.role == runtime::Role::kServer) server_partitions.push_back(node.partition);
   }
-  return runtime::ReplicaGroups(std::move(server_partitions));
+  return server_partitions;
 }
 
-// Numbers the distinct values of `key` in the order of their first appearance.
-std::vector<uint32_t> NumberDomains(std::span<const NodeConfig> servers,
-                                    std::string NodeConfig::* key) {
-  std::map<std::string, uint32_t> indices;
-  std::vector<uint32_t> domains;
-  for (const NodeConfig& server : servers) {
-    domains.push_back(indices.try_emplace(server.*key, indices.size()).first->second);
-  }
-  return domains;
+runtime::ReplicaGroups BuildReplicaGroups(const ClusterConfig& config) {
+  return runtime::ReplicaGroups(ListServerPartitions(config));
 }
 
 }  // namespace
@@ -229,11 +221,20 @@ runtime::Topology BuildTopology(const ClusterConfig& config) {
   runtime::Topology topology{.groups = BuildReplicaGroups(config),
                              .controller_count = config.CountNodes(runtime::Role::kController),
                              .gateway_count = config.CountNodes(runtime::Role::kGateway)};
-  for (const NodeConfig& node : config.nodes) topology.names.push_back(node.name);
-  for (const auto key : {&NodeConfig::zone, &NodeConfig::host, &NodeConfig::name}) {
-    topology.failure_domains =
-        NumberDomains(std::span(config.nodes).first(topology.server_count()), key);
-    if (std::ranges::max(topology.failure_domains) > 0) break;
+  std::vector<runtime::Member> members;
+  for (const NodeConfig& node : config.nodes) {
+    topology.names.push_back(node.name);
+    members.push_back({.role = node.role,
+                       .partition = node.partition,
+                       .zone = node.zone,
+                       .host = node.host,
+                       .port = node.port,
+                       .http_port = node.http_port,
+                       .thread_count = node.thread_count});
+  }
+  topology.SetMembers(std::move(members));
+  for (const PartitionConfig& partition : config.partitions) {
+    topology.partition_costs.push_back(partition.cost);
   }
   return topology;
 }
@@ -258,10 +259,10 @@ StatusOr<model::LayerAssignment> BuildLayerAssignment(const ClusterConfig& confi
 }
 
 std::optional<uint64_t> HashPlacement(const ClusterConfig& config) {
-  const std::vector<PartitionId> servers = BuildReplicaGroups(config).server_partitions();
-  const runtime::ReplicaGroups equal_groups(config.partition_count(),
-                                            servers.size() / config.partition_count());
-  bool is_uniform = servers == equal_groups.server_partitions();
+  const std::vector<PartitionId> servers = ListServerPartitions(config);
+  const std::vector<uint32_t> equal_counts(config.partition_count(),
+                                           servers.size() / config.partition_count());
+  bool is_uniform = servers == runtime::ReplicaGroups::NumberServers(equal_counts);
   uint64_t hash = HashBytes(ViewBytes(servers));
   for (const PartitionConfig& partition : config.partitions) {
     is_uniform &= partition.layers.empty();

@@ -17,7 +17,7 @@
 
 namespace neurocut::cluster {
 
-inline constexpr uint32_t kMaxNodeCount = 4096;
+using runtime::kMaxNodeCount;
 inline constexpr uint32_t kMaxThreadCount = 1024;
 inline constexpr uint16_t kDefaultHttpPort = 8470;
 inline constexpr const char* kDefaultModelName = "fraud";

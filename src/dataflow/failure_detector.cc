@@ -17,7 +17,6 @@ constexpr uint32_t kScannedLinksPerTick = 16;
 FailureDetector::FailureDetector(runtime::Environment& base)
     : base_(base),
       tick_interval_(base.tuning().GetStatusInterval(base.topology())),
-      peers_(base.topology().node_count()),
       link_scan_cursor_(base.self().value()) {}
 
 bool FailureDetector::ConsumeMessage(NodeId sender, const wire::Envelope& message) {
@@ -35,7 +34,7 @@ bool FailureDetector::ConsumeMessage(NodeId sender, const wire::Envelope& messag
     Await(sender);
     return false;
   }
-  peers_[sender.value()] = {.reply_tick = tick_};
+  peers_[sender] = {.reply_tick = tick_};
   is_link_scan_requested_ |= message.has_link_scan_request();
   return message.has_ping_reply() || message.has_link_scan_request();
 }
@@ -58,12 +57,12 @@ void FailureDetector::RunJob(runtime::JobQueue queue, runtime::Callback job,
 }
 
 void FailureDetector::WatchPeer(NodeId peer) {
-  std::optional<int64_t>& request_tick = peers_[peer.value()].request_tick;
+  std::optional<int64_t>& request_tick = peers_[peer].request_tick;
   if (!request_tick && peer != self()) request_tick = tick_;
 }
 
 void FailureDetector::HandleLinkFailure(NodeId peer) {
-  Peer& entry = peers_[peer.value()];
+  Peer& entry = peers_[peer];
   WatchPeer(peer);
   entry.await_time = kDistantPast;
   if (entry.first_ping_time) entry.first_ping_time = kDistantPast;
@@ -72,7 +71,7 @@ void FailureDetector::HandleLinkFailure(NodeId peer) {
 TimePoint FailureDetector::Await(NodeId peer, Duration ping_delay) {
   if (peer == self()) return kDistantFuture;
   const TimePoint now = GetTime();
-  Peer& entry = peers_[peer.value()];
+  Peer& entry = peers_[peer];
   WatchPeer(peer);
   if (!entry.await_time) entry.await_time = now;
   if (!entry.first_ping_time) {
@@ -89,12 +88,12 @@ TimePoint FailureDetector::Await(NodeId peer, Duration ping_delay) {
 }
 
 Duration FailureDetector::GetWaitDuration(NodeId peer) const {
-  const std::optional<TimePoint>& await_time = peers_[peer.value()].await_time;
+  const std::optional<TimePoint>& await_time = peers_[peer].await_time;
   return await_time ? GetTime() - *await_time : Duration();
 }
 
 std::optional<Duration> FailureDetector::GetSilence(NodeId peer) const {
-  const std::optional<TimePoint>& ping_time = peers_[peer.value()].first_ping_time;
+  const std::optional<TimePoint>& ping_time = peers_[peer].first_ping_time;
   if (!ping_time) return std::nullopt;
   return GetTime() - *ping_time;
 }
@@ -103,13 +102,12 @@ void FailureDetector::WatchOneOf(std::span<const NodeId> peers) {
   if (std::ranges::any_of(peers, [this](NodeId peer) { return IsUnreachable(peer); })) {
     for (const NodeId peer : peers) WatchPeer(peer);
   } else if (!peers.empty()) {
-    WatchPeer(std::ranges::max(peers, {},
-                               [this](NodeId peer) { return peers_[peer.value()].reply_tick; }));
+    WatchPeer(std::ranges::max(peers, {}, [this](NodeId peer) { return peers_[peer].reply_tick; }));
   }
 }
 
 bool FailureDetector::IsUnreachable(NodeId peer) const {
-  const int64_t silent_tick_count = tick_ - peers_[peer.value()].request_tick.value_or(tick_);
+  const int64_t silent_tick_count = tick_ - peers_[peer].request_tick.value_or(tick_);
   return (silent_tick_count - kTicksBeforePing) * tick_interval_ >= tuning().ping_timeout;
 }
 
@@ -121,7 +119,7 @@ bool FailureDetector::IsDiskStalled(runtime::JobQueue queue) const {
 
 wire::FailureReport FailureDetector::MakeReport() const {
   runtime::ServerSet unreachable_nodes;
-  for (NodeId peer; peer.value() < peers_.size(); peer = peer.GetNext()) {
+  for (const NodeId peer : topology().ListNodes()) {
     if (IsUnreachable(peer)) unreachable_nodes.Insert(peer);
   }
   wire::FailureReport report;
@@ -133,7 +131,7 @@ wire::FailureReport FailureDetector::MakeReport() const {
 
 void FailureDetector::ContinueLinkScan() {
   for (uint32_t count = 0; count < kScannedLinksPerTick; ++count) {
-    link_scan_cursor_ = (link_scan_cursor_ + 1) % peers_.size();
+    link_scan_cursor_ = (link_scan_cursor_ + 1) % topology().node_count();
     WatchPeer(NodeId(link_scan_cursor_));
   }
 }
@@ -141,12 +139,13 @@ void FailureDetector::ContinueLinkScan() {
 TimePoint FailureDetector::Advance() {
   const TimePoint now = GetTime();
   if (now < next_tick_time_) return next_tick_time_;
+  tick_interval_ = tuning().GetStatusInterval(topology());
   next_tick_time_ = now + tick_interval_;
   if (std::exchange(is_link_scan_requested_, false)) ContinueLinkScan();
   ++tick_;
   std::vector<NodeId> silent_peers;
-  for (NodeId peer; peer.value() < peers_.size(); peer = peer.GetNext()) {
-    if (tick_ - peers_[peer.value()].request_tick.value_or(tick_) >= kTicksBeforePing) {
+  for (const NodeId peer : topology().ListNodes()) {
+    if (tick_ - peers_[peer].request_tick.value_or(tick_) >= kTicksBeforePing) {
       silent_peers.push_back(peer);
     }
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/environment.h"
+#include "runtime/node_table.h"
 
 namespace neurocut::dataflow {
 
@@ -53,6 +54,9 @@ class FailureDetector final : public runtime::Environment {
 
   NodeId self() const override { return base_.self(); }
   const runtime::Topology& topology() const override { return base_.topology(); }
+  void AdoptConfiguration(const wire::Configuration& changes) override {
+    base_.AdoptConfiguration(changes);
+  }
   const runtime::Tuning& tuning() const override { return base_.tuning(); }
   TimePoint GetTime() const override { return base_.GetTime(); }
   uint64_t DrawRandomBits() override { return base_.DrawRandomBits(); }
@@ -83,10 +87,10 @@ class FailureDetector final : public runtime::Environment {
   void ContinueLinkScan();
 
   runtime::Environment& base_;
-  const Duration tick_interval_;
+  Duration tick_interval_;
   int64_t tick_ = 0;
   TimePoint next_tick_time_ = kDistantPast;
-  std::vector<Peer> peers_;               // By node id.
+  runtime::NodeTable<Peer> peers_;
   std::array<DiskQueue, 2> disk_queues_;  // For writes and for reads.
   bool is_link_scan_requested_ = false;
   uint32_t link_scan_cursor_;

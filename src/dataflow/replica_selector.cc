@@ -18,7 +18,7 @@ Duration ReplicaSelector::NodeState::EstimateLatency(TimePoint now) const {
 
 bool ReplicaSelector::IsLate(NodeId node, Duration max_wait) const {
   return late_servers_.Contains(node) || detector_.GetWaitDuration(node) > max_wait ||
-         detector_.GetTime() < nodes_[node.value()].refusal_time + detector_.tuning().pause_timeout;
+         detector_.GetTime() < nodes_[node].refusal_time + detector_.tuning().pause_timeout;
 }
 
 bool ReplicaSelector::IsInView(NodeId node) const {
@@ -41,7 +41,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     if (candidate_count != 0 && (candidate_count == active_count || rank == preferred_count)) break;
     const NodeId node = route.nodes[rank];
     if (excluded.Contains(node) || !IsInView(node)) continue;
-    const NodeState& state = nodes_[node.value()];
+    const NodeState& state = nodes_[node];
     const Duration wait = detector_.GetWaitDuration(node);
     const bool is_late = IsLate(node, max_wait);
     const std::pair cost(is_late, ToSeconds(std::max(state.EstimateLatency(now), wait) + 1us) *
@@ -55,14 +55,14 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
 }
 
 void ReplicaSelector::RecordRequest(NodeId node) {
-  NodeState& state = nodes_[node.value()];
+  NodeState& state = nodes_[node];
   ++state.outstanding_count;
   state.mean_latency = state.EstimateLatency(detector_.GetTime());
   state.request_time = detector_.GetTime();
 }
 
 void ReplicaSelector::RecordReply(NodeId node, Duration latency) {
-  NodeState& state = nodes_[node.value()];
+  NodeState& state = nodes_[node];
   NEUROCUT_CHECK(state.outstanding_count-- != 0);
   if (state.mean_latency == Duration()) state.mean_latency = latency;
   // The bound keeps one long pause from excluding a node for minutes.
@@ -70,13 +70,13 @@ void ReplicaSelector::RecordReply(NodeId node, Duration latency) {
 }
 
 void ReplicaSelector::RecordRefusal(NodeId node) {
-  NodeState& state = nodes_[node.value()];
+  NodeState& state = nodes_[node];
   NEUROCUT_CHECK(state.outstanding_count-- != 0);
   state.refusal_time = detector_.GetTime();
 }
 
 void ReplicaSelector::RecordAbandonment(NodeId node, Duration duration) {
-  RecordReply(node, std::max(duration, nodes_[node.value()].mean_latency));
+  RecordReply(node, std::max(duration, nodes_[node].mean_latency));
 }
 
 }  // namespace neurocut::dataflow

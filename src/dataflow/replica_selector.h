@@ -14,8 +14,7 @@ namespace neurocut::dataflow {
 class ReplicaSelector {
  public:
   // `detector` must outlive this object.
-  explicit ReplicaSelector(FailureDetector& detector)
-      : detector_(detector), nodes_(detector.topology().node_count()) {}
+  explicit ReplicaSelector(FailureDetector& detector) : detector_(detector) {}
 
   FailureDetector& detector() const { return detector_; }
   // No server outside `view` is chosen.
@@ -25,7 +24,7 @@ class ReplicaSelector {
   void set_late_servers(runtime::ServerSet servers) { late_servers_ = std::move(servers); }
   const runtime::ServerSet& late_servers() const { return late_servers_; }
 
-  TimePoint GetRefusalTime(NodeId node) const { return nodes_[node.value()].refusal_time; }
+  TimePoint GetRefusalTime(NodeId node) const { return nodes_[node].refusal_time; }
   // Whether `node` is in late_servers(), has refused a request lately, or has sent nothing for
   // `max_wait` after one.
   bool IsLate(NodeId node, Duration max_wait) const;
@@ -55,7 +54,7 @@ class ReplicaSelector {
   FailureDetector& detector_;
   runtime::ServerSet view_;
   runtime::ServerSet late_servers_;
-  std::vector<NodeState> nodes_;  // By node id.
+  runtime::NodeTable<NodeState> nodes_;
 };
 
 }  // namespace neurocut::dataflow

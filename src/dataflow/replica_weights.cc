@@ -26,21 +26,21 @@ void ReplicaWeights::ObserveStep(const std::map<NodeId, Duration>& pass_duration
   std::vector<GroupSums> groups(topology_.partition_count);
   for (const auto& [server, duration] : pass_durations) {
     GroupSums& group = groups[topology_.GetPartition(server).value()];
-    group = {group.seconds + ToSeconds(duration), group.cost + costs_[server.value()]};
+    group = {group.seconds + ToSeconds(duration), group.cost + costs_[server]};
   }
   for (const auto& [server, duration] : pass_durations) {
     const GroupSums& group = groups[topology_.GetPartition(server).value()];
     if (group.seconds == 0) continue;
     const double sample = ToSeconds(duration) / group.seconds * group.cost;
-    double& cost = costs_[server.value()];
+    double& cost = costs_[server];
     cost += kSmoothingFactor * (std::clamp(sample, 1 / kMaxCostRatio, kMaxCostRatio) - cost);
   }
 }
 
 std::string ReplicaWeights::EncodeWeights(const runtime::ServerSet& trainers) const {
-  std::string weights(costs_.size(), '\0');
+  std::string weights(topology_.servers().back().value() + 1, '\0');
   for (const NodeId server : trainers.ListServers()) {
-    weights[server.value()] = static_cast<char>(std::lround(kUnitWeight / costs_[server.value()]));
+    weights[server.value()] = static_cast<char>(std::lround(kUnitWeight / costs_[server]));
   }
   return weights;
 }

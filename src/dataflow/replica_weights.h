@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "dataflow/role_assignment.h"
+#include "runtime/node_table.h"
 #include "runtime/server_set.h"
 
 namespace neurocut::dataflow {
@@ -21,8 +22,7 @@ namespace neurocut::dataflow {
 class ReplicaWeights {
  public:
   // `topology` must outlive this object.
-  explicit ReplicaWeights(const runtime::Topology& topology)
-      : topology_(topology), costs_(topology.server_count(), 1) {}
+  explicit ReplicaWeights(const runtime::Topology& topology) : topology_(topology) {}
 
   // `pass_durations` has each server's mean time for one pass of a step, if it had any.
   void ObserveStep(const std::map<NodeId, Duration>& pass_durations);
@@ -31,7 +31,7 @@ class ReplicaWeights {
 
  private:
   const runtime::Topology& topology_;
-  std::vector<double> costs_;  // By server.
+  runtime::NodeTable<double> costs_{1};
 };
 
 // The replica for a pass whose `position` is between 0 and 1. Each of `replicas`, in order, has a

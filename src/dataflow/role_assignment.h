@@ -26,6 +26,11 @@ class RoleAssignment {
   // `topology` must outlive this object.
   RoleAssignment(const runtime::Topology& topology, const runtime::Tuning& tuning);
 
+  // Follows a change of the topology, and returns whether there was one. Call it before any other
+  // method after such a change.
+  bool Update();
+  uint64_t configuration_number() const { return configuration_number_; }
+
   bool IsTrainer(NodeId server) const;
   // Whether `server` trains, and scores only when its group's scorers fail.
   bool IsDedicatedTrainer(NodeId server) const;
@@ -35,7 +40,7 @@ class RoleAssignment {
   // passes go to the trainers near its own position, so that it needs few links.
   double GetPosition(NodeId trainer) const { return positions_[trainer.value()]; }
 
-  // A gateway prefers scorers, and a server trainers.
+  // A gateway prefers scorers, and a server trainers. The servers that are not active come last.
   Route GetRoute(NodeId router, PartitionId partition) const;
   // The controllers, from which `router` reads the rows of its training passes.
   Route GetLogRoute(NodeId router, NodeId coordinator) const;
@@ -45,12 +50,17 @@ class RoleAssignment {
   std::vector<NodeId> ListPeers(NodeId node) const;
 
  private:
-  // The last members of a group train. If that is all of them, they all score too.
+  void AssignRoles();
+  // The last active members of a group train. If that is all of them, they all score too.
   uint32_t CountTrainers(PartitionId partition) const;
+  uint32_t GetActiveIndex(NodeId server) const;
   uint32_t GetRouterIndex(NodeId router) const;
 
   const runtime::Topology& topology_;
-  bool has_dedicated_trainers_;
+  const runtime::Tuning tuning_;
+  uint64_t configuration_number_ = 0;
+  std::vector<std::vector<NodeId>> active_members_;  // By partition.
+  bool has_dedicated_trainers_ = false;
   std::vector<double> positions_;  // By server.
   std::vector<NodeId> training_routers_;
 };

@@ -15,6 +15,9 @@ Router::Router(FailureDetector& detector, const plan::StageGraph& graph,
                const RoleAssignment& roles)
     : detector_(detector),
       graph_(graph),
+      roles_(roles),
+      default_routes_(detector.topology().partition_count),
+      routes_(default_routes_),
       selector_(detector),
       bulk_selector_(detector),
       hedge_budget_(detector.tuning().passes.max_hedge_share,
@@ -22,16 +25,23 @@ Router::Router(FailureDetector& detector, const plan::StageGraph& graph,
       hedge_policies_(graph.stage_count()),
       backward_hedge_policies_(graph.stage_count()),
       next_pass_id_(detector.DrawRandomBits() >> 1) {
-  for (uint32_t partition = 0; partition < detector.topology().partition_count; ++partition) {
-    default_routes_.push_back(roles.GetRoute(detector.self(), PartitionId(partition)));
-  }
-  routes_ = default_routes_;
+  UpdateRoutes();
   for (auto& policies : hedge_policies_) {
     policies[wire::BULK_SCORING].set_live_policy(policies[wire::LIVE_SCORING]);
   }
 }
 
+void Router::UpdateRoutes() {
+  if (configuration_number_ == roles_.configuration_number()) return;
+  configuration_number_ = roles_.configuration_number();
+  for (uint32_t partition = 0; partition < routes_.size(); ++partition) {
+    routes_[partition] = default_routes_[partition] =
+        roles_.GetRoute(detector_.self(), PartitionId(partition));
+  }
+}
+
 void Router::SetServerWeights(std::string_view weights) {
+  UpdateRoutes();
   for (size_t partition = 0; partition < routes_.size(); ++partition) {
     routes_[partition] = PreferWeightedNodes(default_routes_[partition], weights);
   }
@@ -53,6 +63,7 @@ void Router::HandleLinkFailure(NodeId peer) {
 }
 
 TimePoint Router::Advance() {
+  UpdateRoutes();
   TimePoint next_time = kDistantFuture;
   for (const auto& [id, pass] : passes_) next_time = std::min(next_time, pass->Advance());
   return next_time;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -18,7 +19,7 @@ class RoutedPass;
 // reply to its RoutedPass. Gateways route scoring passes, and some servers training passes.
 class Router {
  public:
-  // `detector` and `graph` must outlive this object, which must outlive its passes.
+  // The arguments must outlive this object, which must outlive its passes.
   Router(FailureDetector& detector, const plan::StageGraph& graph, const RoleAssignment& roles);
   ~Router() { NEUROCUT_CHECK(passes_.empty()); }
 
@@ -41,8 +42,13 @@ class Router {
  private:
   friend class RoutedPass;
 
+  // Follows a change of the roles. Running passes use the new routes too.
+  void UpdateRoutes();
+
   FailureDetector& detector_;
   const plan::StageGraph& graph_;
+  const RoleAssignment& roles_;
+  std::optional<uint64_t> configuration_number_;  // Of the routes.
   InputDestinationCache input_cache_{graph_};
   std::vector<Route> default_routes_;  // By partition.
   std::vector<Route> routes_;          // Those in use.

@@ -25,7 +25,7 @@ ViewCandidates ConnectivityMonitor::ListCandidates(const wire::Record& head,
   ViewCandidates candidates;
   runtime::ServerSet view_members;
   std::vector<std::vector<NodeId>> state_checkpoint_replicas(topology.partition_count);
-  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+  for (const NodeId node : topology.ListNodes()) {
     if (reports_.HoldsState(node, state, view)) {
       state_checkpoint_replicas[topology.GetPartition(node).value()].push_back(node);
       if (view.Contains(node)) view_members.Insert(node);
@@ -93,11 +93,10 @@ TimePoint ConnectivityMonitor::Advance(const wire::Record& head, const wire::Sta
 // finding them one view after another would take too long.
 void ConnectivityMonitor::RequestLinkScans() {
   runtime::ServerSet nodes;
-  for (NodeId node; node.value() < environment_.topology().node_count(); node = node.GetNext()) {
+  for (const NodeId node : environment_.topology().ListNodes()) {
     if (!reports_.IsReportingSteadily(node)) continue;
     for (const NodeId peer : reports_.links().GetUnreachableNodes(node).ListServers()) {
-      if (peer.value() < environment_.topology().node_count() &&
-          reports_.IsReportingSteadily(peer)) {
+      if (environment_.topology().IsMember(peer) && reports_.IsReportingSteadily(peer)) {
         nodes.Insert(node);
         nodes.Insert(peer);
       }

@@ -26,8 +26,6 @@ HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::Consensus
       directory_(directory),
       options_(std::move(options)),
       acceptances_(environment.topology()),
-      check_times_(environment.topology().node_count(), kDistantPast),
-      reported_cluster_ids_(environment.topology().node_count()),
       origins_(environment.topology().controller_count, wire::UNKNOWN_ORIGIN) {
   origins_[environment.topology().GetControllerIndex(environment.self())] =
       options_.directory_origin;
@@ -48,7 +46,7 @@ void HistoryGuard::ObserveClaim(std::optional<NodeId> node, const Claim& claim) 
 }
 
 bool HistoryGuard::IsReporting(NodeId node) const {
-  return environment_.GetTime() - check_times_[node.value()] <
+  return environment_.GetTime() - check_times_[node] <
          environment_.tuning().GetStatusTimeout(environment_.topology());
 }
 
@@ -80,7 +78,7 @@ bool HistoryGuard::CheckGateway(NodeId gateway, const wire::RecordId& seen_recor
 }
 
 bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& heartbeat) {
-  check_times_[controller.value()] = environment_.GetTime();
+  check_times_[controller] = environment_.GetTime();
   origins_[environment_.topology().GetControllerIndex(controller)] = heartbeat.directory_origin();
   acceptances_.ObserveReport(controller, heartbeat.accepted_loss(), heartbeat.head().version());
   reported_epoch_ = std::max(reported_epoch_, Epoch(heartbeat.accepted_loss().epoch()));
@@ -158,10 +156,10 @@ bool HistoryGuard::IsLogExcluded(const wire::AcceptedLoss& loss, HistoryRelation
 bool HistoryGuard::HaveMostNodesAccepted(const wire::AcceptedLoss& loss) const {
   const runtime::Topology& topology = environment_.topology();
   uint32_t count = 0;
-  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
-    count += reported_cluster_ids_[node.value()] == loss.cluster_id() && IsReporting(node);
+  for (const NodeId node : topology.ListNodes()) {
+    count += reported_cluster_ids_[node] == loss.cluster_id() && IsReporting(node);
   }
-  return 2 * count > topology.node_count() - topology.controller_count;
+  return 2 * count > topology.server_count() + topology.gateway_count;
 }
 
 void HistoryGuard::ObserveAcceptedLoss(const wire::AcceptedLoss& loss) {
@@ -174,8 +172,8 @@ void HistoryGuard::ObserveAcceptedLoss(const wire::AcceptedLoss& loss) {
 }
 
 bool HistoryGuard::CheckRecord(NodeId node, const wire::RecordId& id) {
-  check_times_[node.value()] = environment_.GetTime();
-  reported_cluster_ids_[node.value()] = id.accepted_loss().cluster_id();
+  check_times_[node] = environment_.GetTime();
+  reported_cluster_ids_[node] = id.accepted_loss().cluster_id();
   if (PrecedesAcceptedLoss(id)) {
     SendLossNotice(node, {});
     return false;
@@ -290,7 +288,7 @@ bool HistoryGuard::HaveAllNodesReported() const {
   const bool needs_controllers = !options_.accepted_cluster_id.empty() ||
                                  std::ranges::count(origins_, wire::COPIED_DIRECTORY) > 0 ||
                                  (log_.head() != nullptr && PredatesLineages(*log_.head()));
-  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+  for (const NodeId node : topology.ListNodes()) {
     if (node == environment_.self() || IsReporting(node)) continue;
     if (needs_controllers || topology.GetRole(node) != runtime::Role::kController) return false;
   }

@@ -13,6 +13,7 @@
 #include "runtime/consensus_register.h"
 #include "runtime/directory.h"
 #include "runtime/environment.h"
+#include "runtime/node_table.h"
 
 namespace neurocut::replication {
 
@@ -172,12 +173,13 @@ class HistoryGuard {
   bool is_start_refused_ = false;
   std::optional<uint64_t> incomparable_version_;  // Of the register.
   std::optional<TimePoint> confirmation_deadline_;
-  std::vector<TimePoint> check_times_;             // For each node.
+  runtime::NodeTable<TimePoint> check_times_{kDistantPast};
   std::map<NodeId, PendingClaim> pending_claims_;  // The earliest of each node.
   std::map<NodeId, IncomparablePeer> incomparable_peers_;
-  std::map<NodeId, bool> is_excluded_by_peer_;     // IsLogExcluded, for its last heartbeat.
-  std::vector<std::string> reported_cluster_ids_;  // Of each server's and gateway's accepted loss.
-  std::vector<wire::DirectoryOrigin> origins_;     // By controller index.
+  std::map<NodeId, bool> is_excluded_by_peer_;  // IsLogExcluded, for its last heartbeat.
+  // Of each server's and gateway's accepted loss.
+  runtime::NodeTable<std::string> reported_cluster_ids_;
+  std::vector<wire::DirectoryOrigin> origins_;  // By controller index.
   bool is_reading_ = false;
   TimePoint last_read_time_ = kDistantPast;
 };

@@ -7,8 +7,7 @@
 namespace neurocut::replication {
 
 PeerTracker::PeerTracker(runtime::Environment& environment)
-    : environment_(environment),
-      peers_(environment.topology().controller_count + environment.topology().gateway_count) {}
+    : environment_(environment), peers_(environment.topology().controller_count) {}
 
 void PeerTracker::ObserveHeartbeat(NodeId controller, const wire::Heartbeat& heartbeat) {
   Peer& peer = peers_[GetIndex(controller)];
@@ -23,12 +22,14 @@ void PeerTracker::ObserveHeartbeat(NodeId controller, const wire::Heartbeat& hea
 }
 
 void PeerTracker::ObserveGateway(NodeId gateway) {
-  peers_[GetIndex(gateway)].last_message_time = environment_.GetTime();
+  gateway_message_times_[gateway] = environment_.GetTime();
 }
 
 bool PeerTracker::IsAlive(NodeId node) const {
-  return environment_.GetTime() - peers_[GetIndex(node)].last_message_time <
-         environment_.tuning().ping_timeout;
+  const TimePoint message_time = environment_.topology().GetRole(node) == runtime::Role::kGateway
+                                     ? gateway_message_times_[node]
+                                     : peers_[GetIndex(node)].last_message_time;
+  return environment_.GetTime() - message_time < environment_.tuning().ping_timeout;
 }
 
 bool PeerTracker::IsMajorityAlive() const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "runtime/environment.h"
+#include "runtime/node_table.h"
 
 namespace neurocut::replication {
 
@@ -49,7 +50,8 @@ class PeerTracker {
   size_t GetIndex(NodeId node) const { return environment_.topology().GetControllerIndex(node); }
 
   runtime::Environment& environment_;
-  std::vector<Peer> peers_;  // The controllers, and then the gateways.
+  std::vector<Peer> peers_;  // By controller index.
+  runtime::NodeTable<TimePoint> gateway_message_times_{kDistantPast};
 };
 
 }  // namespace neurocut::replication

@@ -15,21 +15,22 @@ constexpr int kLossWindowReportCount = 40;
 
 ReportTable::ReportTable(runtime::Environment& environment)
     : environment_(environment),
-      min_gap_(environment.tuning().ping_timeout +
-               environment.tuning().GetStatusInterval(environment.topology())),
-      entries_(environment.topology().node_count(),
-               {.report_time = environment.GetTime(), .gap_end_time = environment.GetTime()}),
-      links_(environment.topology().node_count()) {}
+      entries_({.report_time = environment.GetTime(), .gap_end_time = environment.GetTime()}) {}
+
+Duration ReportTable::GetMinGap() const {
+  return environment_.tuning().ping_timeout +
+         environment_.tuning().GetStatusInterval(environment_.topology());
+}
 
 bool ReportTable::ObserveReport(NodeId node, const wire::Timestamp& timestamp,
                                 const wire::FailureReport& report) {
-  Entry& entry = entries_[node.value()];
+  Entry& entry = entries_[node];
   if (timestamp.incarnation() == entry.timestamp.incarnation() &&
       timestamp.time_ns() < entry.timestamp.time_ns()) {
     return false;
   }
   const TimePoint now = environment_.GetTime();
-  if (now - std::exchange(entry.report_time, now) >= min_gap_) entry.gap_end_time = now;
+  if (now - std::exchange(entry.report_time, now) >= GetMinGap()) entry.gap_end_time = now;
   entry.timestamp = timestamp;
   entry.is_disk_stalled = report.is_disk_stalled();
   links_.SetUnreachableNodes(node, runtime::ServerSet(report.unreachable_nodes()));
@@ -38,7 +39,7 @@ bool ReportTable::ObserveReport(NodeId node, const wire::Timestamp& timestamp,
 
 void ReportTable::ObserveServerStatus(NodeId server, const wire::ServerStatus& status) {
   if (environment_.topology().GetRole(server) != runtime::Role::kServer) return;
-  Entry& entry = entries_[server.value()];
+  Entry& entry = entries_[server];
   const bool is_same_process = status.timestamp().incarnation() == entry.timestamp.incarnation();
   if (!ObserveReport(server, status.timestamp(), status.failures())) return;
   entry.is_previous_status_lost =
@@ -57,16 +58,15 @@ void ReportTable::ObserveServerStatus(NodeId server, const wire::ServerStatus& s
 void ReportTable::ObserveVersionRead(NodeId gateway, const wire::VersionRead& read) {
   if (environment_.topology().GetRole(gateway) != runtime::Role::kGateway) return;
   if (ObserveReport(gateway, read.timestamp(), read.failures()) && read.has_traffic()) {
-    entries_[gateway.value()].traffic = read.traffic();
+    entries_[gateway].traffic = read.traffic();
   }
 }
 
 wire::TrafficReport ReportTable::SumTraffic() const {
   wire::TrafficReport sum;
-  for (uint32_t index = 0; index < environment_.topology().gateway_count; ++index) {
-    const NodeId gateway = environment_.topology().GetGateway(index);
+  for (const NodeId gateway : environment_.topology().gateways) {
     if (!IsReporting(gateway)) continue;
-    const wire::TrafficReport& traffic = entries_[gateway.value()].traffic;
+    const wire::TrafficReport& traffic = entries_[gateway].traffic;
     runtime::AddTrafficCounts(traffic.total(), 1, *sum.mutable_total());
     runtime::AddTrafficCounts(traffic.earlier(), 1, *sum.mutable_earlier());
   }
@@ -74,7 +74,7 @@ wire::TrafficReport ReportTable::SumTraffic() const {
 }
 
 Duration ReportTable::GetSilenceDuration(NodeId node) const {
-  return environment_.GetTime() - entries_[node.value()].report_time;
+  return environment_.GetTime() - entries_[node].report_time;
 }
 
 bool ReportTable::IsReporting(NodeId node) const {
@@ -85,8 +85,8 @@ bool ReportTable::IsReporting(NodeId node) const {
 }
 
 bool ReportTable::IsReportingSteadily(NodeId node) const {
-  return GetSilenceDuration(node) < min_gap_ &&
-         environment_.GetTime() - entries_[node.value()].gap_end_time >= min_gap_;
+  return GetSilenceDuration(node) < GetMinGap() &&
+         environment_.GetTime() - entries_[node].gap_end_time >= GetMinGap();
 }
 
 Duration ReportTable::GetLossWindow() const {
@@ -96,10 +96,10 @@ Duration ReportTable::GetLossWindow() const {
 runtime::ServerSet ReportTable::SelectServersWithLosses(uint32_t min_loss_count) const {
   const TimePoint window_start_time = environment_.GetTime() - GetLossWindow();
   runtime::ServerSet servers;
-  for (uint32_t index = 0; index < environment_.topology().server_count(); ++index) {
-    const Entry& entry = entries_[index];
+  for (const NodeId server : environment_.topology().servers()) {
+    const Entry& entry = entries_[server];
     if (entry.loss_time >= window_start_time && entry.loss_count >= min_loss_count) {
-      servers.Insert(NodeId(index));
+      servers.Insert(server);
     }
   }
   return servers;
@@ -120,7 +120,7 @@ runtime::ServerSet ReportTable::GetLossyServers() const {
 
 bool ReportTable::HoldsState(NodeId server, const wire::StateId& state,
                              const runtime::ServerSet& view) const {
-  const Entry& entry = entries_[server.value()];
+  const Entry& entry = entries_[server];
   return IsReporting(server) && entry.state &&
          (*entry.state == state || (view.Contains(server) && !entry.has_missing_state));
 }
@@ -129,8 +129,8 @@ std::vector<std::vector<NodeId>> ReportTable::ListCheckpointReplicas(
     const wire::StateId& state) const {
   const runtime::Topology& topology = environment_.topology();
   std::vector<std::vector<NodeId>> replicas(topology.partition_count);
-  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
-    const Entry& entry = entries_[server.value()];
+  for (const NodeId server : topology.servers()) {
+    const Entry& entry = entries_[server];
     if (entry.is_disk_stalled || !IsReporting(server)) continue;
     for (const wire::HeldCheckpoint& checkpoint : entry.checkpoints) {
       if (checkpoint.state() == state && checkpoint.partition() < replicas.size()) {

@@ -27,7 +27,7 @@ class ReportTable {
   bool IsReportingSteadily(NodeId node) const;
   // Whether the network has lost the status before the server's last one.
   bool IsPreviousStatusLost(NodeId server) const {
-    return entries_[server.value()].is_previous_status_lost;
+    return entries_[server].is_previous_status_lost;
   }
   // Whether the network keeps losing the statuses of most servers. The fault is then near this
   // controller.
@@ -61,14 +61,14 @@ class ReportTable {
   // Returns false, with no effect, if a later report has arrived.
   bool ObserveReport(NodeId node, const wire::Timestamp& timestamp,
                      const wire::FailureReport& report);
+  // A node must be silent for at least this long before a peer finds it unreachable.
+  Duration GetMinGap() const;
   Duration GetLossWindow() const;
   runtime::ServerSet SelectServersWithLosses(uint32_t min_loss_count) const;
   bool IsMajority(const runtime::ServerSet& servers) const;
 
   runtime::Environment& environment_;
-  // A node must be silent for at least this long before a peer finds it unreachable.
-  const Duration min_gap_;
-  std::vector<Entry> entries_;  // By node id.
+  runtime::NodeTable<Entry> entries_;
   LinkGraph links_;
 };
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "runtime/node_table.h"
 #include "runtime/server_set.h"
 #include "runtime/topology.h"
 
@@ -14,13 +15,11 @@ namespace neurocut::replication {
 // A link works unless one of its ends reports the other as unreachable.
 class LinkGraph {
  public:
-  explicit LinkGraph(uint32_t node_count) : unreachable_nodes_(node_count) {}
-
   const runtime::ServerSet& GetUnreachableNodes(NodeId node) const {
-    return unreachable_nodes_[node.value()];
+    return unreachable_nodes_[node];
   }
   void SetUnreachableNodes(NodeId node, runtime::ServerSet peers) {
-    unreachable_nodes_[node.value()] = std::move(peers);
+    unreachable_nodes_[node] = std::move(peers);
   }
   bool AreConnected(NodeId first, NodeId second) const {
     return !GetUnreachableNodes(first).Contains(second) &&
@@ -31,7 +30,7 @@ class LinkGraph {
   size_t CountConnected(NodeId node, std::span<const NodeId> peers) const;
 
  private:
-  std::vector<runtime::ServerSet> unreachable_nodes_;  // By node id.
+  runtime::NodeTable<runtime::ServerSet> unreachable_nodes_;
 };
 
 struct ViewCandidates {

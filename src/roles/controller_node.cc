@@ -140,7 +140,7 @@ void ControllerNode::SendHistoryError(NodeId sender, const wire::Envelope& reque
   report.set_phase("blocked");
   report.set_detail(error);
   report.set_has_user_batches(log_.applied_batch_table().has_user_batches());
-  for (NodeId node; node.value() < environment_.topology().node_count(); node = node.GetNext()) {
+  for (const NodeId node : environment_.topology().ListNodes()) {
     wire::NodeReport& entry = *report.add_nodes();
     entry.set_node(node.value());
     if (node == environment_.self() || history_.IsReporting(node)) {
@@ -321,7 +321,7 @@ void ControllerNode::UpdateRole() {
                        options_.accepted_omission_version);
   const runtime::Topology& topology = environment_.topology();
   std::vector<NodeId> nodes;
-  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+  for (const NodeId node : topology.ListNodes()) {
     if (topology.GetRole(node) != runtime::Role::kController) nodes.push_back(node);
   }
   // Gateways come last by id, and their news is the most urgent.

@@ -130,6 +130,7 @@ void GatewayNode::ReportTrafficIfDue() {
 }
 
 TimePoint GatewayNode::Advance() {
+  if (roles_.Update()) environment_.KeepConnected(roles_.ListPeers(environment_.self()));
   if (environment_.GetTime() >= next_detection_time_) {
     partitions_.WatchView();
     next_detection_time_ = environment_.Advance();

@@ -76,7 +76,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   replication::CoordinatorLocator locator_;
   replication::VersionReader versions_;
   const plan::StageGraph graph_;
-  const dataflow::RoleAssignment roles_;
+  dataflow::RoleAssignment roles_;
   dataflow::Router router_;
   scoring::PartitionMonitor partitions_;
   scoring::Batcher scores_;

@@ -23,6 +23,10 @@ class ServerCompute {
 
   // The nodes with which this server exchanges passes and gradients.
   std::vector<NodeId> ListPeers() const { return roles_.ListPeers(environment_.self()); }
+  // Call it before each event, since the topology may have changed.
+  void UpdateRoles() {
+    if (roles_.Update()) environment_.KeepConnected(ListPeers());
+  }
   runtime::WorkCounters GetWorkCounters() const {
     return {stages_.workspace().visit_count(), attempts_.GetGradientCount(),
             replica_.change_count()};
@@ -68,7 +72,7 @@ class ServerCompute {
   state::Replica& replica_;
   ServerStorage& storage_;
   const plan::StageGraph graph_;
-  const dataflow::RoleAssignment roles_;
+  dataflow::RoleAssignment roles_;
   training::StallReporter stalls_;
   training::AttemptParticipant attempts_;
   dataflow::StageRunner stages_;

@@ -29,6 +29,7 @@ ServerNode::ServerNode(runtime::Environment& environment, const model::Network& 
 
 void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
   if (environment_.ConsumeMessage(sender, message)) return;
+  compute_.UpdateRoles();
   switch (message.body_case()) {
     case wire::Envelope::kDesiredState:
       return HandleDesiredState(sender, message.desired_state());
@@ -86,6 +87,7 @@ void ServerNode::HandleDesiredState(NodeId sender, const wire::DesiredState& des
 
 TimePoint ServerNode::Advance() {
   const TimePoint now = environment_.GetTime();
+  compute_.UpdateRoles();
   compute_.AccountWorkerTime(now);
   if (now >= next_cleanup_time_) {
     next_cleanup_time_ = now + kCleanupInterval;

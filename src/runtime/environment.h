@@ -34,7 +34,13 @@ class Environment {
   virtual ~Environment() = default;
 
   virtual NodeId self() const = 0;
+  // Always the same object. It changes between calls into the Node, and in AdoptConfiguration, so
+  // other threads may read only its assignment. When a message arrives, the topology is at least as
+  // new as its sender's was. Messages to and from removed nodes are dropped.
   virtual const Topology& topology() const = 0;
+  // Applies `changes`, which must be committed, and passes them on to the peers. It halts the node
+  // if they conflict with topology().
+  virtual void AdoptConfiguration(const wire::Configuration& changes) = 0;
   virtual const Tuning& tuning() const = 0;
   virtual TimePoint GetTime() const = 0;
   // The wall clock, which labels admin actions. No decision may depend on it.

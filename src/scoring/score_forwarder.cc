@@ -30,9 +30,8 @@ void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {
   const runtime::Topology& topology = environment_.topology();
   next_query_time_ = now + tuning_.GetStatusInterval(topology);
   std::vector<NodeId> peers;
-  for (uint32_t index = 0; index < topology.gateway_count; ++index) {
-    if (topology.GetGateway(index) != environment_.self())
-      peers.push_back(topology.GetGateway(index));
+  for (const NodeId peer : topology.gateways) {
+    if (peer != environment_.self() && topology.IsActive(peer)) peers.push_back(peer);
   }
   if (!peers.empty()) SendCall(std::move(peers), {});
 }

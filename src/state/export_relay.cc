@@ -117,13 +117,9 @@ void ExportRelay::HandleReply(NodeId sender, wire::ExportReply& reply) {
 }
 
 void ExportRelay::SendLease(const wire::ExportLease& lease) {
-  std::vector<NodeId> servers;
-  for (NodeId id; id.value() < environment_.topology().server_count(); id = id.GetNext()) {
-    servers.push_back(id);
-  }
   wire::Envelope message;
   *message.mutable_export_lease() = lease;
-  environment_.Multicast(servers, message);
+  environment_.Multicast(environment_.topology().servers(), message);
 }
 
 TimePoint ExportRelay::SendCallIfDue(Call& call) {

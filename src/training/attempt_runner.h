@@ -31,7 +31,6 @@ class AttemptRunner {
   explicit AttemptRunner(Parts parts)
       : parts_(parts),
         weights_(parts.environment.topology()),
-        delays_(parts.environment.topology().node_count()),
         trainer_selector_(parts.environment, parts.roles, delays_),
         late_servers_(parts.environment, delays_) {}
 

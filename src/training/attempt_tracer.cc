@@ -92,7 +92,7 @@ void AttemptTracer::ObservePrepareStart() {
 void AttemptTracer::ObservePrepared(NodeId leader, const wire::Prepared& report) {
   ObserveTime();
   for (const wire::Prepared::Entry& entry : report.entries()) {
-    if (entry.server() >= environment_.topology().server_count()) continue;
+    if (!environment_.topology().IsServer(NodeId(entry.server()))) continue;
     member_traces_[NodeId(entry.server())] = RemoveInvalidWaits(entry.trace());
   }
   const wire::WaitTrace& trace = member_traces_[leader] = RemoveInvalidWaits(report.leader_trace());

@@ -44,7 +44,7 @@ std::vector<std::vector<std::vector<NodeId>>> CheckpointInventory::ListHolders(
   for (size_t index = 0; index < states.size(); ++index) {
     indexes.emplace(states[index].version(), index);
   }
-  for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
+  for (const NodeId server : topology_.servers()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status == nullptr) continue;
     for (const wire::HeldCheckpoint& checkpoint : status->storage().checkpoints()) {

@@ -35,9 +35,7 @@ CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
       replicas_(replicas),
       interval_(interval),
       writers_(environment.topology().partition_count),
-      contact_times_(environment.topology().server_count(), environment.GetTime()),
-      incarnations_(environment.topology().server_count()),
-      cleared_versions_(environment.topology().server_count()),
+      contact_times_(environment.GetTime()),
       target_time_(environment.GetTime()) {
   for (uint32_t index = 0; index < environment.topology().partition_count; ++index) {
     remote_replica_search_starts_.push_back(
@@ -125,13 +123,12 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
 bool CheckpointPlanner::PrecedesUnverifiedSteps(const wire::StateId& state) const {
   const Duration absence_timeout =
       std::max(kAbsenceIntervalCount * interval_, environment_.tuning().stability_window);
-  for (NodeId server; server.value() < environment_.topology().server_count();
-       server = server.GetNext()) {
+  for (const NodeId server : environment_.topology().servers()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status != nullptr && status->scrub().unverified_steps_id() != 0) return false;
-    if (cleared_versions_[server.value()] >= state.version()) continue;
+    if (cleared_versions_[server] >= state.version()) continue;
     if (!replicas_.view().Contains(server) &&
-        environment_.GetTime() - contact_times_[server.value()] > absence_timeout) {
+        environment_.GetTime() - contact_times_[server] > absence_timeout) {
       continue;
     }
     if (status == nullptr || status->scrub().scrubbed_state_version() < state.version()) {
@@ -144,7 +141,7 @@ bool CheckpointPlanner::PrecedesUnverifiedSteps(const wire::StateId& state) cons
 bool CheckpointPlanner::AwaitScrub(const wire::StateId& state, const wire::Record& head) {
   if (state.version() <= head.previous_checkpoint().version()) return true;
   // A later coordinator may have verified a server's steps, and committed a correction.
-  for (NodeId server; server.value() < contact_times_.size(); server = server.GetNext()) {
+  for (const NodeId server : environment_.topology().servers()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status != nullptr && status->seen_record().version() > head.version()) return false;
   }
@@ -174,8 +171,7 @@ bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partition
 
 bool CheckpointPlanner::RunsInRequiredDomains() const {
   std::vector<NodeId> servers;
-  for (NodeId server; server.value() < environment_.topology().server_count();
-       server = server.GetNext()) {
+  for (const NodeId server : environment_.topology().servers()) {
     if (replicas_.FindStatus(server) != nullptr) servers.push_back(server);
   }
   return inventory_.SpansRequiredDomains(servers);
@@ -183,21 +179,21 @@ bool CheckpointPlanner::RunsInRequiredDomains() const {
 
 void CheckpointPlanner::Advance(const wire::Record& head) {
   const TimePoint now = environment_.GetTime();
-  for (NodeId server; server.value() < contact_times_.size(); server = server.GetNext()) {
+  for (const NodeId server : environment_.topology().servers()) {
     const bool is_in_view = replicas_.view().Contains(server);
     const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status != nullptr && status->scrub().unverified_steps_id() == 0) {
-      uint64_t& cleared_version = cleared_versions_[server.value()];
+      uint64_t& cleared_version = cleared_versions_[server];
       cleared_version = std::max(cleared_version, status->scrub().scrubbed_state_version());
     }
-    std::optional<uint64_t>& incarnation = incarnations_[server.value()];
+    std::optional<uint64_t>& incarnation = incarnations_[server];
     if (status != nullptr && (is_in_view || !incarnation)) {
       incarnation = status->timestamp().incarnation();
     }
     // A later process has nothing to check, and a restart loop must not prolong the wait.
     if (is_in_view || (status != nullptr && status->timestamp().incarnation() == incarnation &&
                        replicas_.links().AreConnected(environment_.self(), server))) {
-      contact_times_[server.value()] = now;
+      contact_times_[server] = now;
     }
   }
   // Servers take this long to hear of a target and to report that they are writing it.
@@ -363,11 +359,13 @@ std::vector<NodeId> CheckpointPlanner::ChooseRemoteReplicas(
   std::ranges::for_each(members, adds_domain);
   const NodeId search_start =
       remote_replica_search_starts_[topology.GetPartition(members.front()).value()];
+  const std::vector<NodeId>& servers = topology.servers();
+  const size_t start_index = std::ranges::lower_bound(servers, search_start) - servers.begin();
   std::vector<NodeId> remote_replicas;
   for (uint32_t offset = 1;
        offset <= 2 * topology.server_count() && domains.size() < inventory_.required_domain_count();
        ++offset) {
-    const NodeId remote_replica((search_start.value() + offset) % topology.server_count());
+    const NodeId remote_replica = servers[(start_index + offset) % servers.size()];
     accepts_stalled_disk = offset > topology.server_count();  // As a last resort.
     if (std::ranges::count(members, remote_replica) == 0 &&
         replicas_.links().AreConnected(members.front(), remote_replica) &&

@@ -83,12 +83,12 @@ class CheckpointPlanner {
   const Duration interval_;
   std::vector<std::vector<NodeId>> writers_;  // By partition.
   // By server, when it was last in the view, or reporting and connected to this coordinator.
-  std::vector<TimePoint> contact_times_;
+  runtime::NodeTable<TimePoint> contact_times_;
   // By server, the process that was last in the view, or else the first that has reported.
-  std::vector<std::optional<uint64_t>> incarnations_;
+  runtime::NodeTable<std::optional<uint64_t>> incarnations_;
   // By server, the highest scrubbed_state_version that any of its processes has reported. It stays
   // true while the server is absent, and while a new process awaits its first scan.
-  std::vector<uint64_t> cleared_versions_;
+  runtime::NodeTable<uint64_t> cleared_versions_;
   // For each partition, the server after which the search for remote replicas starts.
   std::vector<NodeId> remote_replica_search_starts_;
   // The next previous_checkpoint. It stays the same for as long as the scrubs take. Until this

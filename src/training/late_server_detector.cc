@@ -16,10 +16,7 @@ constexpr int kRoundTripsPerLateTimeout = 3;
 }  // namespace
 
 LateServerDetector::LateServerDetector(runtime::Environment& environment, StepDelays& delays)
-    : environment_(environment),
-      delays_(delays),
-      probe_id_(environment.DrawRandomBits()),
-      probe_times_(environment.topology().server_count(), kDistantPast) {}
+    : environment_(environment), delays_(delays), probe_id_(environment.DrawRandomBits()) {}
 
 Duration LateServerDetector::GetProbeInterval(size_t server_count) {
   return std::max<Duration>(kMinProbeInterval,
@@ -33,7 +30,7 @@ Duration LateServerDetector::GetSilence(NodeId server) const {
 
 void LateServerDetector::SendProbe(NodeId server) {
   const TimePoint now = environment_.GetTime();
-  probe_times_[server.value()] = now;
+  probe_times_[server] = now;
   wire::Envelope message;
   wire::Timestamp& timestamp = *message.mutable_process_probe()->mutable_timestamp();
   timestamp.set_incarnation(probe_id_);
@@ -47,7 +44,7 @@ void LateServerDetector::ProbeServers(std::span<const NodeId> servers, TimePoint
   const Duration interval =
       std::max(GetProbeInterval(servers.size()), 2 * round_trip_.value().value_or(0s));
   for (const NodeId server : servers) {
-    if (now < std::max(start_time, probe_times_[server.value()]) + interval) continue;
+    if (now < std::max(start_time, probe_times_[server]) + interval) continue;
     if (silence_start_times_.try_emplace(server, now).second) SendProbe(server);
   }
 }
@@ -69,7 +66,7 @@ void LateServerDetector::CheckProbes(const runtime::ServerSet& view) {
   for (const auto& [server, start_time] : silence_start_times_) {
     if (!has_stalled && now - start_time >= timeout) late_servers_.Insert(server);
     // A probe or its reply may be lost.
-    if (now >= probe_times_[server.value()] + pause_timeout / 2) SendProbe(server);
+    if (now >= probe_times_[server] + pause_timeout / 2) SendProbe(server);
   }
 }
 

@@ -42,7 +42,7 @@ class LateServerDetector {
   runtime::Environment& environment_;
   StepDelays& delays_;
   const uint64_t probe_id_;  // The incarnation in the timestamps of this object's probes.
-  std::vector<TimePoint> probe_times_;               // By server, of its last probe.
+  runtime::NodeTable<TimePoint> probe_times_{kDistantPast};  // Of each server's last probe.
   std::map<NodeId, TimePoint> silence_start_times_;  // Of the servers with an unanswered probe.
   runtime::ServerSet late_servers_;                  // All are in silence_start_times_.
   dataflow::QuantileTracker round_trip_{0.9};

@@ -108,7 +108,7 @@ void PreparePhase::UpdateCompletion(Group& group) {
 void PreparePhase::HandleReport(const wire::Prepared& report) {
   for (const wire::Prepared::Entry& entry : report.entries()) {
     const NodeId server(entry.server());
-    if (server.value() >= topology_.server_count()) continue;
+    if (!topology_.IsServer(server)) continue;
     Group& group = groups_[topology_.GetPartition(server).value()];
     if (std::ranges::count(group.members, server) == 0) continue;
     prepared_servers_.Insert(server);

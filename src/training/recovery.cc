@@ -36,7 +36,7 @@ void Recovery::UpdateUnverifiedSteps() {
     }
   }
   const runtime::Topology& topology = environment_.topology();
-  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+  for (const NodeId server : topology.servers()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
     const uint64_t id = status == nullptr ? 0 : status->scrub().unverified_steps_id();
     if (id == 0 || id == verified_steps_ids_[server]) continue;
@@ -240,8 +240,7 @@ void Recovery::FinishRestoreIfReady(const wire::Record& head) {
   if (!covered_time_) covered_time_ = now;
   // Replay is faster with every replica, so it waits for the last servers to load.
   if (now - *covered_time_ < environment_.tuning().replica_wait_timeout) {
-    for (NodeId server; server.value() < environment_.topology().server_count();
-         server = server.GetNext()) {
+    for (const NodeId server : environment_.topology().servers()) {
       const wire::ServerStatus* status = replicas_.FindStatus(server);
       if (!replicas_.view().Contains(server) && status != nullptr &&
           !ReplicaTracker::HasFaultyMemory(*status) &&

@@ -20,7 +20,6 @@ ReplicaTracker::ReplicaTracker(dataflow::FailureDetector& environment,
                                const replication::ConnectivityMonitor& connectivity)
     : environment_(environment),
       connectivity_(connectivity),
-      servers_(environment.topology().server_count()),
       member_counts_(environment.topology().partition_count),
       uncovered_partition_count_(environment.topology().partition_count) {}
 
@@ -33,14 +32,14 @@ std::vector<PartitionId> ReplicaTracker::ListUncoveredPartitions() const {
 }
 
 const wire::ServerStatus* ReplicaTracker::FindStatus(NodeId server) const {
-  const Server& entry = servers_[server.value()];
+  const Server& entry = servers_[server];
   const Duration age = environment_.GetTime() - entry.status_time;
   return age < environment_.tuning().GetStatusTimeout(environment_.topology()) ? &entry.status
                                                                                : nullptr;
 }
 
 bool ReplicaTracker::AreAllReporting() const {
-  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+  for (const NodeId server : environment_.topology().servers()) {
     if (FindStatus(server) == nullptr) return false;
   }
   return true;
@@ -50,7 +49,7 @@ bool ReplicaTracker::IsInSync(NodeId server) const {
   const wire::ServerStatus* status = FindStatus(server);
   return view_.Contains(server) && status != nullptr && status->has_state() &&
          Version(status->state().version()) >=
-             std::min(servers_[server.value()].first_report_version, Version(state_.version()));
+             std::min(servers_[server].first_report_version, Version(state_.version()));
 }
 
 std::vector<NodeId> ReplicaTracker::ListSources(NodeId server) const {
@@ -70,8 +69,17 @@ std::vector<NodeId> ReplicaTracker::ListSources(NodeId server) const {
   return view_members.empty() || needs_other_members ? other_members : view_members;
 }
 
+void ReplicaTracker::DropRemovedServers() {
+  joiners_ = {};
+  returned_servers_ = {};
+  std::vector<NodeId> servers = view_.ListServers();
+  std::erase_if(servers,
+                [this](NodeId server) { return environment_.topology().IsMember(server); });
+  Exclude(servers, "it has left the cluster");
+}
+
 void ReplicaTracker::HandleStatus(NodeId server, wire::ServerStatus status) {
-  Server& entry = servers_[server.value()];
+  Server& entry = servers_[server];
   if (status.timestamp().incarnation() != entry.status.timestamp().incarnation()) {
     entry.first_report_version = Version(state_.version());
   } else if (status.timestamp().time_ns() < entry.status.timestamp().time_ns()) {
@@ -99,22 +107,22 @@ void ReplicaTracker::HandleStatus(NodeId server, wire::ServerStatus status) {
 void ReplicaTracker::HandlePrepared(const wire::Prepared& report) {
   if (report.attempt() != preparing_attempt_ && report.attempt() != finished_attempt_) return;
   for (const wire::Prepared::Entry& entry : report.entries()) {
-    if (entry.server() >= servers_.size()) continue;
-    wire::AttemptId& prepared_attempt = servers_[entry.server()].prepared_attempt;
+    if (!environment_.topology().IsServer(NodeId(entry.server()))) continue;
+    wire::AttemptId& prepared_attempt = servers_[NodeId(entry.server())].prepared_attempt;
     if (report.attempt() > prepared_attempt) prepared_attempt = report.attempt();
     ConfirmVersion(NodeId(entry.server()), Version(state_.version()));
   }
 }
 
 void ReplicaTracker::StartLag(NodeId server) {
-  std::optional<Lag>& lag = servers_[server.value()].lag;
+  std::optional<Lag>& lag = servers_[server].lag;
   if (!lag) lag = {Version(state_.version()), environment_.GetTime()};
 }
 
 void ReplicaTracker::ConfirmVersion(NodeId server, Version version) {
-  std::optional<Lag>& lag = servers_[server.value()].lag;
+  std::optional<Lag>& lag = servers_[server].lag;
   if (!lag || version < lag->version) return;
-  if (lag_samples_.size() < servers_.size()) {
+  if (lag_samples_.size() < environment_.topology().server_count()) {
     lag_samples_.emplace_back(server, environment_.GetTime() - lag->start_time);
   }
   lag.reset();
@@ -129,7 +137,7 @@ bool ReplicaTracker::HasCurrentPeer(NodeId server) const {
 }
 
 bool ReplicaTracker::HasFault(NodeId server) const {
-  return HasFaultyMemory(servers_[server.value()].status) || lossy_servers_.Contains(server);
+  return HasFaultyMemory(servers_[server].status) || lossy_servers_.Contains(server);
 }
 
 bool ReplicaTracker::IsNeededByGateway(NodeId server) const {
@@ -137,8 +145,7 @@ bool ReplicaTracker::IsNeededByGateway(NodeId server) const {
   std::vector<NodeId> peers = topology.ListGroupMembers(topology.GetPartition(server));
   std::erase_if(peers, [this](NodeId peer) { return HasFault(peer) || !IsConnected(peer); });
   if (peers.empty()) return false;
-  for (uint32_t index = 0; index < topology.gateway_count; ++index) {
-    const NodeId gateway = topology.GetGateway(index);
+  for (const NodeId gateway : topology.gateways) {
     if (connectivity_.reports().IsReporting(gateway) && links().AreConnected(gateway, server) &&
         links().CountConnected(gateway, peers) == 0) {
       return true;
@@ -156,7 +163,7 @@ bool ReplicaTracker::IsConnected(NodeId server) const {
 }
 
 bool ReplicaTracker::HoldsState(NodeId server) const {
-  const wire::ServerStatus& status = servers_[server.value()].status;
+  const wire::ServerStatus& status = servers_[server].status;
   return status.has_state() && status.state() == state_;
 }
 
@@ -175,13 +182,15 @@ void ReplicaTracker::Reset(const wire::StateId& state, const runtime::ServerSet&
     server.lag.reset();
   }
   for (const NodeId server : view.ListServers()) {
-    if (server.value() < servers_.size()) Insert(server);
+    if (environment_.topology().IsServer(server) && environment_.topology().IsMember(server)) {
+      Insert(server);
+    }
   }
 }
 
 void ReplicaTracker::Insert(NodeId server) {
   view_.Insert(server);
-  servers_[server.value()].join_version = Version(state_.version());
+  servers_[server].join_version = Version(state_.version());
   if (member_counts_[environment_.topology().GetPartition(server).value()]++ == 0) {
     --uncovered_partition_count_;
   }
@@ -199,7 +208,7 @@ void ReplicaTracker::Exclude(const std::vector<NodeId>& servers, std::string_vie
     view_.Erase(server);
     joiners_.Erase(server);
     returned_servers_.Erase(server);
-    Server& entry = servers_[server.value()];
+    Server& entry = servers_[server];
     // A server that fails again soon after its return waits twice as long as the last time.
     const bool is_flapping =
         now < entry.exclusion_time + entry.admission_delay + environment_.tuning().stability_window;
@@ -223,7 +232,7 @@ void ReplicaTracker::Exclude(const std::vector<NodeId>& servers, std::string_vie
 
 bool ReplicaTracker::IsSilent(NodeId server) const {
   const runtime::Tuning& tuning = environment_.tuning();
-  return environment_.GetTime() - servers_[server.value()].status_time >
+  return environment_.GetTime() - servers_[server].status_time >
          tuning.GetStatusInterval(environment_.topology()) + tuning.link_timeout;
 }
 
@@ -231,7 +240,7 @@ bool ReplicaTracker::IsPauseAwaited(NodeId server) const {
   const runtime::Topology& topology = environment_.topology();
   const PartitionId partition = topology.GetPartition(server);
   const runtime::Tuning& tuning = environment_.tuning();
-  const Server& entry = servers_[server.value()];
+  const Server& entry = servers_[server];
   const TimePoint now = environment_.GetTime();
   if (!view_.Contains(server) || member_counts_[partition.value()] != 1) return false;
   // Its peers' reports of silent links outlast the pause.
@@ -250,7 +259,7 @@ void ReplicaTracker::ExcludeUnreachableServers() {
   const TimePoint min_lag_start_time =
       environment_.GetTime() - environment_.tuning().GetStatusTimeout(environment_.topology());
   std::erase_if(servers, [&](NodeId server) {
-    const std::optional<Lag>& lag = servers_[server.value()].lag;
+    const std::optional<Lag>& lag = servers_[server].lag;
     return !lag || lag->start_time > min_lag_start_time;
   });
   Exclude(servers, "it has stopped catching up");
@@ -280,14 +289,14 @@ void ReplicaTracker::ExcludeFaultyServers() {
 
 bool ReplicaTracker::IsAdmissible(NodeId server) const {
   if (!admits_servers_ || view_.Contains(server) || !IsResponsive(server)) return false;
-  const Server& entry = servers_[server.value()];
+  const Server& entry = servers_[server];
   return (!entry.is_excluded_since_commit && IsDueToReturn(server)) ||
          returned_servers_.Contains(server) ||
          member_counts_[environment_.topology().GetPartition(server).value()] == 0;
 }
 
 bool ReplicaTracker::IsDueToReturn(NodeId server) const {
-  const Server& entry = servers_[server.value()];
+  const Server& entry = servers_[server];
   return !IsFaulty(server) &&
          environment_.GetTime() >= entry.exclusion_time + entry.admission_delay;
 }
@@ -305,7 +314,7 @@ void ReplicaTracker::AdmitServers() {
   returned_servers_ = {};
   std::vector<NodeId> admitted;
   for (const bool is_faulty : {false, true}) {
-    for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+    for (const NodeId server : environment_.topology().servers()) {
       if (!IsAdmissible(server) || !HoldsState(server) || IsFaulty(server) != is_faulty) continue;
       Insert(server);
       admitted.push_back(server);
@@ -330,7 +339,7 @@ void ReplicaTracker::ChooseReturnedServers() {
   });
   returned_servers_ = {};
   for (const NodeId server : kept_servers) returned_servers_.Insert(server);
-  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+  for (const NodeId server : environment_.topology().servers()) {
     if (!view_.Contains(server) && IsConnected(server) && HoldsState(server) &&
         IsDueToReturn(server)) {
       returned_servers_.Insert(server);
@@ -343,8 +352,8 @@ runtime::ServerSet ReplicaTracker::GetScoringView() const {
 }
 
 void ReplicaTracker::ChooseJoiners() {
-  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
-    if (IsAdmissible(server) && servers_[server.value()].status.sync().is_following()) {
+  for (const NodeId server : environment_.topology().servers()) {
+    if (IsAdmissible(server) && servers_[server].status.sync().is_following()) {
       joiners_.Insert(server);
     }
   }
@@ -359,7 +368,7 @@ void ReplicaTracker::FinishAttempt(const wire::StateId& result) {
   for (const NodeId server : joiners) Insert(server);
   finished_attempt_ = preparing_attempt_;
   for (const NodeId server : view_.ListServers()) {
-    if (servers_[server.value()].prepared_attempt != finished_attempt_) StartLag(server);
+    if (servers_[server].prepared_attempt != finished_attempt_) StartLag(server);
   }
   if (joiners.empty()) return;
   ++view_change_count_;
@@ -372,12 +381,12 @@ void ReplicaTracker::CheckInvariants() const {
   const runtime::Topology& topology = environment_.topology();
   std::vector<uint32_t> member_counts(topology.partition_count);
   for (const NodeId server : view_.ListServers()) {
-    NEUROCUT_CHECK(server.value() < servers_.size());
+    NEUROCUT_CHECK(topology.IsServer(server));
     NEUROCUT_CHECK(!joiners_.Contains(server) && !returned_servers_.Contains(server));
-    NEUROCUT_CHECK(servers_[server.value()].join_version <= Version(state_.version()));
+    NEUROCUT_CHECK(servers_[server].join_version <= Version(state_.version()));
     ++member_counts[topology.GetPartition(server).value()];
   }
-  for (NodeId server; server.value() < servers_.size(); server = server.GetNext()) {
+  for (const NodeId server : environment_.topology().servers()) {
     NEUROCUT_CHECK(!IsLagging(server) || view_.Contains(server));
   }
   NEUROCUT_CHECK(member_counts == member_counts_);

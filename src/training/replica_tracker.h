@@ -34,9 +34,7 @@ class ReplicaTracker {
   const replication::LinkGraph& links() const { return connectivity_.reports().links(); }
   uint64_t view_change_count() const { return view_change_count_; }
   // kDistantPast if the server was never excluded.
-  TimePoint GetExclusionTime(NodeId server) const {
-    return servers_[server.value()].exclusion_time;
-  }
+  TimePoint GetExclusionTime(NodeId server) const { return servers_[server].exclusion_time; }
   // The partitions that have no server in the view.
   std::vector<PartitionId> ListUncoveredPartitions() const;
   bool is_every_partition_covered() const { return uncovered_partition_count_ == 0; }
@@ -46,7 +44,7 @@ class ReplicaTracker {
   bool AreAllReporting() const;
   // That of state() when the server's present process first reported to this coordinator.
   Version GetFirstReportVersion(NodeId server) const {
-    return servers_[server.value()].first_report_version;
+    return servers_[server].first_report_version;
   }
   // Whether the server reports, and the view policy has chosen it. All such servers reach each
   // other.
@@ -59,7 +57,7 @@ class ReplicaTracker {
   // The view itself learns of a restart only from the new process's later reports.
   bool IsInSync(NodeId server) const;
   // Whether the server is in the view, and has not confirmed state().
-  bool IsLagging(NodeId server) const { return servers_[server.value()].lag.has_value(); }
+  bool IsLagging(NodeId server) const { return servers_[server].lag.has_value(); }
   // The lags that have ended since the last call: how long after a commit a server confirmed it.
   std::vector<std::pair<NodeId, Duration>> TakeLagSamples() {
     return std::exchange(lag_samples_, {});
@@ -68,6 +66,8 @@ class ReplicaTracker {
   // the view, or else those outside it.
   std::vector<NodeId> ListSources(NodeId server) const;
 
+  // Call it when the topology has changed. No attempt may be in progress.
+  void DropRemovedServers();
   void HandleStatus(NodeId server, wire::ServerStatus status);
   void HandlePrepared(const wire::Prepared& report);
   // Replaces the state, and the view with `view`.
@@ -144,7 +144,7 @@ class ReplicaTracker {
 
   dataflow::FailureDetector& environment_;
   const replication::ConnectivityMonitor& connectivity_;
-  std::vector<Server> servers_;
+  runtime::NodeTable<Server> servers_;
   wire::StateId state_;
   wire::AttemptId preparing_attempt_;  // Its base is state_, unless it equals finished_attempt_.
   wire::AttemptId finished_attempt_;   // Its result is state_.

@@ -12,11 +12,7 @@ constexpr int kMaxProbesPerStatusInterval = 4;
 
 ReportQueue::ReportQueue(dataflow::FailureDetector& environment, const ReplicaTracker& replicas,
                          const replication::PeerTracker& peers)
-    : environment_(environment),
-      replicas_(replicas),
-      peers_(peers),
-      clock_(environment),
-      results_(environment.topology().node_count()) {}
+    : environment_(environment), replicas_(replicas), peers_(peers), clock_(environment) {}
 
 void ReportQueue::Submit(NodeId gateway, uint64_t request_id) {
   const TimePoint now = environment_.GetTime();
@@ -25,11 +21,12 @@ void ReportQueue::Submit(NodeId gateway, uint64_t request_id) {
 
 void ReportQueue::HandleProbeReply(NodeId node, const wire::ProcessProbeReply& reply) {
   const TimePoint probe_time = clock_.GetTimestampTime(reply.timestamp());
-  ProbeResult& result = results_[node.value()];
+  ProbeResult& result = results_[node];
   if (probe_time > result.probe_time) result = {probe_time, reply.incarnation()};
 }
 
 std::optional<uint64_t> ReportQueue::FindReportedIncarnation(NodeId node) const {
+  if (!environment_.topology().IsMember(node)) return std::nullopt;
   const runtime::Role role = environment_.topology().GetRole(node);
   if (role == runtime::Role::kServer) {
     const wire::ServerStatus* status = replicas_.FindStatus(node);
@@ -41,7 +38,7 @@ std::optional<uint64_t> ReportQueue::FindReportedIncarnation(NodeId node) const 
 }
 
 bool ReportQueue::IsConfirmedSince(NodeId node, TimePoint time) const {
-  const ProbeResult& result = results_[node.value()];
+  const ProbeResult& result = results_[node];
   return node == environment_.self() ||
          (result.probe_time >= time && result.incarnation == FindReportedIncarnation(node));
 }
@@ -54,7 +51,8 @@ bool ReportQueue::IsAwaited(NodeId node, TimePoint time) const {
 bool ReportQueue::IsComplete(Query& query) const {
   if (environment_.GetTime() >= query.arrival_time + environment_.tuning().ping_timeout)
     return true;
-  for (NodeId& node = query.awaited_node; node.value() < results_.size(); node = node.GetNext()) {
+  for (NodeId& node = query.awaited_node; node.value() < environment_.topology().node_count();
+       node = node.GetNext()) {
     if (IsAwaited(node, query.arrival_time)) return false;
   }
   return true;
@@ -69,7 +67,7 @@ void ReportQueue::SendProbesIfDue() {
   if (now < last_probe_time_ + (is_resend ? tuning.GetPollInterval() : interval)) return;
   last_probe_time_ = now;
   std::vector<NodeId> nodes;
-  for (NodeId node; node.value() < results_.size(); node = node.GetNext()) {
+  for (NodeId node; node.value() < environment_.topology().node_count(); node = node.GetNext()) {
     if (!IsConfirmedSince(node, last_arrival_time_) && FindReportedIncarnation(node)) {
       nodes.push_back(node);
     }

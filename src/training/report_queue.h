@@ -54,7 +54,7 @@ class ReportQueue {
   const replication::PeerTracker& peers_;
   const runtime::TimestampClock clock_;
   std::map<uint64_t, Query> queries_;  // By ReportQuery.request_id. Each ends within ping_timeout.
-  std::vector<ProbeResult> results_;   // By node id.
+  runtime::NodeTable<ProbeResult> results_;
   TimePoint last_arrival_time_ = kDistantPast;
   TimePoint last_probe_time_ = kDistantPast;
 };

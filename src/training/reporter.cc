@@ -69,7 +69,7 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
   *report.mutable_traffic() = reports_.SumTraffic();
   const std::vector<PartitionId> under_replicated = inventory_.ListUnderReplicated(
       head == nullptr ? wire::StateId() : head->checkpoint().state());
-  for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+  for (const NodeId node : topology.ListNodes()) {
     if (topology.GetRole(node) == runtime::Role::kServer) {
       AddServer(node, head, under_replicated, report);
       continue;

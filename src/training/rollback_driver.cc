@@ -177,7 +177,7 @@ std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition
 }
 
 bool RollbackDriver::SuperviseRestore(bool is_awaited) {
-  for (NodeId server; server.value() < topology_.server_count(); server = server.GetNext()) {
+  for (const NodeId server : topology_.servers()) {
     // It may be only paused, which its next reports show.
     if (replicas_.FindStatus(server) != nullptr && !reports_.IsReportingSteadily(server) &&
         (!replicas_.IsConnected(server) || IsCutOffFromGateway(server))) {

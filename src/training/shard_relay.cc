@@ -21,7 +21,8 @@ bool ShardRelay::ForwardMessage(runtime::Environment& environment, const wire::E
   const wire::ShardRelay& relay = message.shard_relay();
   const bool is_request = relay.body_case() == wire::ShardRelay::BODY_NOT_SET;
   const NodeId receiver(is_request ? relay.origin() : relay.destination());
-  if (std::max(relay.origin(), relay.destination()) >= environment.topology().server_count()) {
+  if (!environment.topology().IsServer(NodeId(relay.origin())) ||
+      !environment.topology().IsServer(NodeId(relay.destination()))) {
     return true;
   }
   if (receiver == environment.self()) return false;

@@ -37,7 +37,7 @@ uint64_t SnapshotPlanner::GetBudgetBytes() const {
 uint64_t SnapshotPlanner::GetMaxServerBytes(const std::vector<uint64_t>& state_versions) const {
   const runtime::Topology& topology = environment_.topology();
   uint64_t max_byte_count = 0;
-  for (NodeId server; server.value() < topology.server_count(); server = server.GetNext()) {
+  for (const NodeId server : topology.servers()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status == nullptr) continue;
     uint64_t byte_count = 0;

@@ -26,7 +26,7 @@ void StallDetector::HandleReport(NodeId reporter, const wire::StallReport& repor
     return;
   }
   const NodeId peer(report.peer());
-  if (peer.value() >= detector_.topology().server_count()) return;
+  if (!detector_.topology().IsServer(peer)) return;
   reports_[{reporter, peer}] = {report.kind(), now};
   detector_.Await(peer, 0ms);
   if (report.kind() != wire::StallReport::SILENT) check_time_ = now;

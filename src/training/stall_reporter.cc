@@ -52,7 +52,7 @@ void StallReporter::HandleQuery(NodeId coordinator, const wire::AttemptQuery& qu
   if (query.attempt() != attempt_) return;
   if (!query.has_unresponsive_server()) {
     if (!owes_report) SendReport(wire::StallReport::IDLE, detector_.self());
-  } else if (query.unresponsive_server() < detector_.topology().server_count()) {
+  } else if (detector_.topology().IsServer(NodeId(query.unresponsive_server()))) {
     detector_.Await(unresponsive_servers_.emplace_back(query.unresponsive_server()), 0ms);
   }
 }

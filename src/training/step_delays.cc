@@ -13,13 +13,13 @@ constexpr Duration kMaxTraceDuration = 1ms;
 
 }  // namespace
 
-StepDelays::StepDelays(size_t node_count) : nodes_(node_count) {
+StepDelays::StepDelays() {
   totals_.mutable_phase_seconds()->Resize(wire::AttemptTrace::Phase_ARRAYSIZE, 0);
   totals_.mutable_delay_seconds()->Resize(wire::Wait::Kind_ARRAYSIZE, 0);
 }
 
 void StepDelays::AddSample(NodeId node, Delay delay, TimePoint now) {
-  Node& entry = nodes_[node.value()];
+  Node& entry = nodes_[node];
   const Duration interval = now - std::exchange(entry.last_sample_time, now);
   const Duration previous_delay =
       interval > kMaxTraceDuration ? std::exchange(entry.last_delay, {}) : Duration();
@@ -43,7 +43,7 @@ void StepDelays::AddAttempt(wire::AttemptTrace trace, bool is_prepared, TimePoin
   for (const wire::Wait& wait : trace.waits()) {
     const Duration delay = std::chrono::microseconds(wait.delay_us());
     totals_.mutable_delay_seconds()->at(wait.kind()) += ToSeconds(delay);
-    nodes_[wait.node()].critical_delay += delay;
+    nodes_[NodeId(wait.node())].critical_delay += delay;
   }
   std::erase_if(slowest_attempts_, [&](const TimedTrace& earlier) {
     return earlier.duration <= duration || earlier.end_time <= now - kSlowestAttemptWindow;
@@ -61,7 +61,7 @@ void StepDelays::FillReport(TimePoint now, wire::ClusterReport& report) const {
   }
   for (wire::NodeReport& entry : *report.mutable_nodes()) {
     wire::NodeDelayReport& delays = *entry.mutable_delays();
-    delays.set_total_seconds(ToSeconds(nodes_[entry.node()].critical_delay));
+    delays.set_total_seconds(ToSeconds(nodes_[NodeId(entry.node())].critical_delay));
     const Delay tail = GetTailDelay(NodeId(entry.node()), now).value_or(Delay());
     delays.set_tail_seconds(static_cast<float>(ToSeconds(tail.duration)));
     delays.set_tail_kind(tail.kind);

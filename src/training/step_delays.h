@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "runtime/node_table.h"
 #include "training/delay_history.h"
 #include "wire/status.pb.h"
 
@@ -12,11 +13,11 @@ namespace neurocut::training {
 // What the attempts of one coordinator have waited for. Its size depends only on the node count.
 class StepDelays {
  public:
-  explicit StepDelays(size_t node_count);
+  StepDelays();
 
   // The key by which to rank servers for a duty; see DelayHistory.
   std::optional<Delay> GetTailDelay(NodeId node, TimePoint now) const {
-    return nodes_[node.value()].history.GetTailDelay(now);
+    return nodes_[node].history.GetTailDelay(now);
   }
 
   // A `delay` that began before the node's last attempt ended continues its delay of that attempt:
@@ -41,7 +42,7 @@ class StepDelays {
     wire::AttemptTrace trace;
   };
 
-  std::vector<Node> nodes_;
+  runtime::NodeTable<Node> nodes_;
   wire::StepDelayReport totals_;
   // The recent attempts that no later one has exceeded, so the slowest is the first.
   std::vector<TimedTrace> slowest_attempts_;

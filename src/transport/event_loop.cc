@@ -31,6 +31,20 @@ uint64_t DrawSystemRandomBits() {
   return (uint64_t{device()} << 32) | device();
 }
 
+// A moved server keeps the address and the certificate that it had under its previous id.
+void AddNewNodes(const runtime::Topology& topology, std::vector<Address>& addresses,
+                 ReplacementCounts& counts) {
+  for (NodeId node(addresses.size()); node.value() < topology.node_count(); node = node.GetNext()) {
+    addresses.push_back({topology.GetMember(node).host, topology.GetMember(node).port});
+    counts.push_back(0);
+    for (uint32_t previous = 0; previous < node.value(); ++previous) {
+      if (topology.names[previous] != topology.GetName(node)) continue;
+      addresses.back() = addresses[previous];
+      counts.back() = counts[previous];
+    }
+  }
+}
+
 class AsioEventLoop final : public EventLoop {
  public:
   AsioEventLoop(EventLoopOptions options, std::optional<TlsContext> tls)
@@ -39,6 +53,7 @@ class AsioEventLoop final : public EventLoop {
       if (!is_halted_) node_->HandleMessage(sender, message);
     };
     context_.on_replacement_counts = std::bind_front(&AsioEventLoop::HandleReplacementCounts, this);
+    context_.on_configuration = std::bind_front(&AsioEventLoop::HandleConfiguration, this);
   }
 
   ~AsioEventLoop() override { Shutdown(); }
@@ -112,6 +127,9 @@ class AsioEventLoop final : public EventLoop {
 
   NodeId self() const override { return context_.options.self; }
   const runtime::Topology& topology() const override { return context_.options.topology; }
+  void AdoptConfiguration(const wire::Configuration& changes) override {
+    if (Status status = HandleConfiguration(changes); !status.ok()) Halt(std::move(status));
+  }
   const runtime::Tuning& tuning() const override { return context_.options.tuning; }
   TimePoint GetTime() const override { return BootClock::now(); }
   uint64_t DrawRandomBits() override { return context_.random.DrawBits(); }
@@ -124,6 +142,7 @@ class AsioEventLoop final : public EventLoop {
         local_messages_.push_back(message);
         continue;
       }
+      if (!topology().IsMember(peer)) continue;
       if (!frame) {
         frame = std::make_shared<const std::string>(
             EncodeMessageFrames(message, context_.has_checksums()));
@@ -171,6 +190,21 @@ class AsioEventLoop final : public EventLoop {
       return Halt(MakeReplacedError(topology().GetName(self()), counts[self().value()]));
     }
     links_->ApplyReplacementCounts();
+  }
+
+  Status HandleConfiguration(const wire::Configuration& changes) {
+    EventLoopOptions& options = context_.options;
+    const uint64_t old_number = topology().configuration_number;
+    RETURN_IF_ERROR(runtime::ApplyConfiguration(changes, options.topology));
+    if (topology().configuration_number == old_number) return OkStatus();
+    AddNewNodes(topology(), options.addresses, options.replacement_counts);
+    if (options.on_configuration) options.on_configuration(topology());
+    if (!topology().IsMember(self())) {
+      Halt(MakeRemovedError(topology().GetName(self())));
+    } else if (links_) {
+      links_->ApplyConfiguration(old_number);
+    }
+    return OkStatus();
   }
 
   // Waits until `deadline` at most, and not at all if there is local work.

@@ -33,6 +33,9 @@ struct EventLoopOptions {
   ReplacementCounts replacement_counts;
   // Runs on the node's thread whenever a count has risen, and gets all of them. May be null.
   std::function<void(const ReplacementCounts&)> on_replacement;
+  // Runs on the node's thread whenever the topology has changed. If that has removed `self`, Run
+  // then ends with MakeRemovedError. May be null.
+  std::function<void(const runtime::Topology&)> on_configuration;
   // Gets Run's result if a job still runs 3 s after the loop has stopped, as on a hung disk. Run
   // cannot return before that job does, so it may end the process. May be null.
   std::function<void(const Status&)> on_shutdown_timeout;
@@ -67,7 +70,8 @@ class EventLoop : public runtime::Environment {
   // no system call while the loop is awake. Once Run ends, callbacks are destroyed without a call.
   virtual void Post(runtime::Callback callback) = 0;
 
-  // Thread-safe. `addresses` has one entry for each node. A dial to an old address is closed.
+  // Thread-safe. `addresses` replace those of the first node ids. A dial to an old address is
+  // closed.
   virtual void UpdateAddresses(std::vector<Address> addresses) = 0;
 
   // Thread-safe. Merges `counts` into EventLoopOptions::replacement_counts.

@@ -9,12 +9,14 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "runtime/configuration.h"
 #include "wire/messages.pb.h"
 
 namespace neurocut::transport {
 
 inline constexpr size_t kMaxFrameBytes = 512 << 20;
-inline constexpr size_t kMaxHandshakeBytes = 32 << 10;  // Has a count for each of 4,096 nodes.
+// A handshake has a replacement count for each of 4,096 nodes, and the configuration.
+inline constexpr size_t kMaxHandshakeBytes = (32 << 10) + runtime::kMaxConfigurationBytes;
 
 // Fails if `message` exceeds kMaxFrameBytes.
 StatusOr<std::string> EncodeFrame(const google::protobuf::MessageLite& message, bool has_checksum);

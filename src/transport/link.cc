@@ -89,6 +89,16 @@ void Link::ApplyReplacementCounts(const std::shared_ptr<const std::string>& coun
   if (state_ == State::kOpen || state_ == State::kAwaitingReply) Enqueue(counts_frame);
 }
 
+void Link::ApplyConfiguration(const std::shared_ptr<const std::string>& changes_frame) {
+  if (!context_.options.topology.IsMember(peer_)) {
+    is_kept_connected_ = false;
+    // The process learns of its removal from the next handshake.
+    if (stream_ || !frames_.empty()) Fail(OkStatus());
+  } else if (state_ == State::kOpen || state_ == State::kAwaitingReply) {
+    Enqueue(changes_frame);
+  }
+}
+
 bool Link::DialIfKeptConnected() {
   if (!is_kept_connected_ || state_ != State::kIdle) return false;
   Dial();
@@ -161,8 +171,10 @@ Status Link::ConsumeFrames(std::string_view& input) {
   if (state_ == State::kAwaitingReply) {
     ASSIGN_OR_RETURN(const auto handshake, context_.ParseHandshake(input));
     if (!handshake) return OkStatus();
-    RETURN_IF_ERROR(context_.VerifyHandshake(*handshake, *stream_));
-    if (state_ != State::kAwaitingReply) return OkStatus();  // New counts overflowed the queue.
+    const Status status = context_.VerifyHandshake(*handshake, *stream_);
+    // New counts overflowed the queue, or a new configuration has removed the peer.
+    if (state_ != State::kAwaitingReply) return OkStatus();
+    RETURN_IF_ERROR(status);
     if (handshake->sender() != peer_.value()) {
       return MakeError(StatusCode::kFailedPrecondition, "node id {} answered", handshake->sender());
     }
@@ -189,6 +201,7 @@ Status Link::HandlePayload(std::string_view payload) {
     if (!assembled) return OkStatus();
     message = *std::move(assembled);
   }
+  if (message.has_configuration()) return context_.on_configuration(message.configuration());
   if (message.has_replacement_counts()) {
     const auto& counts = message.replacement_counts().counts();
     context_.on_replacement_counts(ReplacementCounts(counts.begin(), counts.end()));

@@ -32,6 +32,10 @@ class Link {
   // replaced, and otherwise sends it `counts_frame`.
   void ApplyReplacementCounts(const std::shared_ptr<const std::string>& counts_frame);
 
+  // Call it when the topology has changed. Closes the link for good if the peer was removed, and
+  // otherwise sends it `changes_frame`.
+  void ApplyConfiguration(const std::shared_ptr<const std::string>& changes_frame);
+
   void SetKeptConnected(bool is_kept_connected) { is_kept_connected_ = is_kept_connected; }
   // Returns true if it started a dial for KeepConnected.
   bool DialIfKeptConnected();

@@ -14,8 +14,8 @@ constexpr size_t kMaxRefusalBytes = 512;
 
 std::string DescribeShape(const runtime::Topology& topology) {
   return fmt::format("{} partitions, {} servers, {} controllers, {} gateways",
-                     topology.partition_count, topology.server_count(), topology.controller_count,
-                     topology.gateway_count);
+                     topology.partition_count, topology.first_server_count,
+                     topology.controller_count, topology.first_gateway_count);
 }
 
 template <typename T>
@@ -58,6 +58,9 @@ void LinkContext::AppendHandshake(Stream& stream, NodeId receiver, const Status&
   handshake.mutable_replacement_counts()->Assign(options.replacement_counts.begin(),
                                                  options.replacement_counts.end());
   handshake.set_replacement_counts(static_cast<int>(options.self.value()), own_replacement_count);
+  if (options.topology.configuration_number != 0) {
+    handshake.set_configuration(runtime::ListChanges(options.topology).SerializeAsString());
+  }
   handshake.set_refusal(std::string(GetMessage(refusal).substr(0, kMaxRefusalBytes)));
   stream.Append(*EncodeFrame(handshake, has_checksums()));
 }
@@ -83,12 +86,37 @@ Status LinkContext::VerifyHandshake(const wire::Handshake& handshake, const Stre
                      absl::CEscape(handshake.refusal().substr(0, kMaxRefusalBytes)));
   }
   RETURN_IF_ERROR(sender_status);
-  if (!is_replaced()) return OkStatus();
+  if (!is_replaced() && options.topology.IsMember(options.self)) return OkStatus();
   return MakeError(StatusCode::kFailedPrecondition, "this process of {} was replaced",
                    options.topology.GetName(options.self));
 }
 
-Status LinkContext::VerifySender(const wire::Handshake& handshake, const Stream& stream) const {
+// The sender may be a node that only its own configuration lists, so this precedes its other
+// checks.
+Status LinkContext::AdoptConfiguration(const wire::Handshake& handshake,
+                                       const std::string& certificate_name) {
+  if (handshake.configuration().empty()) return OkStatus();
+  wire::Configuration changes;
+  if (!changes.ParseFromString(handshake.configuration())) {
+    return Status(StatusCode::kInvalidArgument, "the handshake's configuration is malformed");
+  }
+  if (tls && changes.number() > options.topology.configuration_number) {
+    // A removed or replaced machine still has a certificate of the authority.
+    const std::string name = certificate_name.substr(0, certificate_name.find('#'));
+    if (const std::optional<NodeId> node = options.topology.FindNode(name)) {
+      const uint32_t count = std::max(options.replacement_counts[node->value()],
+                                      GetReplacementCount(handshake, *node));
+      if (!options.topology.IsMember(*node) ||
+          certificate_name != GetCertificateName(name, count)) {
+        return MakeError(StatusCode::kFailedPrecondition,
+                         "that process of {} was replaced or removed", name);
+      }
+    }
+  }
+  return on_configuration(changes);
+}
+
+Status LinkContext::VerifySender(const wire::Handshake& handshake, const Stream& stream) {
   RETURN_IF_ERROR(ExpectEqual("protocol version", handshake.protocol_version(), kProtocolVersion));
   RETURN_IF_ERROR(ExpectEqual("cluster id", handshake.cluster_id(), options.cluster_id));
   RETURN_IF_ERROR(
@@ -97,6 +125,9 @@ Status LinkContext::VerifySender(const wire::Handshake& handshake, const Stream&
       ExpectEqual("model fingerprint", handshake.model_fingerprint(), options.model_fingerprint));
   RETURN_IF_ERROR(
       ExpectEqual("topology", handshake.topology_shape(), DescribeShape(options.topology)));
+  // The adoption closes `stream` if it removes the node that was dialled.
+  const std::string certificate_name = tls ? stream.GetPeerName() : "";
+  RETURN_IF_ERROR(AdoptConfiguration(handshake, certificate_name));
   RETURN_IF_ERROR(ExpectEqual("receiver id", handshake.receiver(), options.self.value()));
   const NodeId sender(handshake.sender());
   if (sender.value() >= options.topology.node_count() || sender == options.self) {
@@ -104,6 +135,10 @@ Status LinkContext::VerifySender(const wire::Handshake& handshake, const Stream&
                      sender.value());
   }
   const std::string& name = options.topology.GetName(sender);
+  if (!options.topology.IsMember(sender)) {
+    return MakeError(StatusCode::kFailedPrecondition, "{} was removed as node id {}", name,
+                     sender.value());
+  }
   const uint32_t count = GetReplacementCount(handshake, sender);
   if (const uint32_t known_count = options.replacement_counts[sender.value()];
       count < known_count) {
@@ -112,7 +147,7 @@ Status LinkContext::VerifySender(const wire::Handshake& handshake, const Stream&
                      name, count, known_count);
   }
   if (!tls) return OkStatus();
-  return ExpectEqual("certificate name", stream.GetPeerName(), GetCertificateName(name, count));
+  return ExpectEqual("certificate name", certificate_name, GetCertificateName(name, count));
 }
 
 void LinkContext::LogWarning(std::string_view message) {

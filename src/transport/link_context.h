@@ -32,7 +32,8 @@ struct LinkContext {
   // Removes a handshake from `input`; nullopt while it is incomplete.
   StatusOr<std::optional<wire::Handshake>> ParseHandshake(std::string_view& input) const;
   // On success, the sender is the newest known process of another node of this cluster and, with
-  // TLS, authenticated. Passes such a sender's counts to on_replacement_counts, also if it refuses.
+  // TLS, authenticated. Passes such a sender's configuration and counts to on_configuration and
+  // on_replacement_counts, also if it refuses.
   Status VerifyHandshake(const wire::Handshake& handshake, const Stream& stream);
   // Logs at most a burst of 10 lines, and then one a second.
   void LogWarning(std::string_view message);
@@ -51,11 +52,14 @@ struct LinkContext {
   std::move_only_function<void(NodeId sender, wire::Envelope& message)> on_message;
   // May close the open links of replaced peers, and halt this node.
   std::move_only_function<void(const ReplacementCounts& counts)> on_replacement_counts;
+  // Likewise for removed nodes. Fails if the changes conflict with the topology.
+  std::move_only_function<Status(const wire::Configuration& changes)> on_configuration;
   std::vector<NodeId> failed_peers;     // Not reported to the node yet.
   std::vector<NodeId> unflushed_peers;  // Their links have new output.
 
  private:
-  Status VerifySender(const wire::Handshake& handshake, const Stream& stream) const;
+  Status VerifySender(const wire::Handshake& handshake, const Stream& stream);
+  Status AdoptConfiguration(const wire::Handshake& handshake, const std::string& certificate_name);
 };
 
 }  // namespace neurocut::transport

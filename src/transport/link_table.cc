@@ -37,7 +37,7 @@ void LinkTable::KeepConnected(std::span<const NodeId> peers) {
     if (link) link->SetKeptConnected(false);
   }
   for (const NodeId peer : peers) {
-    if (peer == context_.options.self) continue;
+    if (peer == context_.options.self || !context_.options.topology.IsMember(peer)) continue;
     Link& link = GetLink(peer);
     link.SetKeptConnected(true);
     if (dial_quota_ > 0 && link.DialIfKeptConnected()) --dial_quota_;
@@ -45,9 +45,8 @@ void LinkTable::KeepConnected(std::span<const NodeId> peers) {
 }
 
 void LinkTable::UpdateAddresses(std::vector<Address> addresses) {
-  NEUROCUT_CHECK(addresses.size() == links_.size());
-  std::swap(addresses, context_.options.addresses);
-  for (size_t index = 0; index < links_.size(); ++index) {
+  for (size_t index = 0; index < std::min(addresses.size(), links_.size()); ++index) {
+    std::swap(addresses[index], context_.options.addresses[index]);
     if (addresses[index] != context_.options.addresses[index] && links_[index] &&
         links_[index]->IsDialledTo(addresses[index])) {
       links_[index]->Fail(OkStatus());
@@ -63,6 +62,17 @@ void LinkTable::ApplyReplacementCounts() {
       std::make_shared<const std::string>(*EncodeFrame(message, context_.has_checksums()));
   for (const std::unique_ptr<Link>& link : links_) {
     if (link) link->ApplyReplacementCounts(frame);
+  }
+}
+
+void LinkTable::ApplyConfiguration(uint64_t old_number) {
+  links_.resize(context_.options.topology.node_count());
+  wire::Envelope message;
+  *message.mutable_configuration() = runtime::ListChanges(context_.options.topology, old_number);
+  const auto frame =
+      std::make_shared<const std::string>(*EncodeFrame(message, context_.has_checksums()));
+  for (const std::unique_ptr<Link>& link : links_) {
+    if (link) link->ApplyConfiguration(frame);
   }
 }
 

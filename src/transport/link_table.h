@@ -19,6 +19,9 @@ class LinkTable {
   // Call it when a replacement count has risen. Each peer gets the counts before any later message,
   // so it refuses a replaced process even if its own cluster file is outdated.
   void ApplyReplacementCounts();
+  // Call it when the topology has advanced from `old_number`. Each peer gets the changes before any
+  // later message, so no message names a node that its receiver does not know.
+  void ApplyConfiguration(uint64_t old_number);
   // Applies timeouts and starts some KeepConnected dials. Call it a few times a second.
   void CheckHealth(TimePoint now);
   void KeepConnected(std::span<const NodeId> peers);

@@ -33,6 +33,15 @@ Status MakeReplacedError(std::string_view node_name, uint32_t replacement_count)
   return error;
 }
 
+Status MakeRemovedError(std::string_view node_name) {
+  Status error = MakeError(StatusCode::kPermissionDenied,
+                           "{} was removed from the cluster. Disable the node, and delete its data "
+                           "directory",
+                           node_name);
+  error.SetPayload(kReplacedPayloadKey, {});
+  return error;
+}
+
 bool IsReplacedError(const Status& status) {
   return status.GetPayload(kReplacedPayloadKey).has_value();
 }

@@ -23,6 +23,8 @@ std::string GetCertificateName(std::string_view node_name, uint32_t replacement_
 
 // The error that ends a process whose node has since had its replacement `replacement_count`.
 Status MakeReplacedError(std::string_view node_name, uint32_t replacement_count);
+// The error that ends the process of a removed node. IsReplacedError is true for it too.
+Status MakeRemovedError(std::string_view node_name);
 bool IsReplacedError(const Status& status);
 
 }  // namespace neurocut::transport

@@ -21,10 +21,10 @@ void ForEachCluster(
     Random random(seed);
     std::vector<uint32_t> replica_counts(1 + random.DrawBelow(20));
     for (uint32_t& count : replica_counts) count = 1 + random.DrawBelow(14);
-    Topology topology{
-        runtime::ReplicaGroups(runtime::ReplicaGroups::NumberServers(replica_counts))};
-    topology.controller_count = 1 + 2 * random.DrawBelow(3);
-    topology.gateway_count = 1 + random.DrawBelow(16);
+    const Topology topology{
+        .groups = runtime::ReplicaGroups(runtime::ReplicaGroups::NumberServers(replica_counts)),
+        .controller_count = static_cast<uint32_t>(1 + 2 * random.DrawBelow(3)),
+        .gateway_count = static_cast<uint32_t>(1 + random.DrawBelow(16))};
     Tuning tuning;
     tuning.steps.min_replica_count_for_scorers = std::array{5, 100, 1}[random.DrawBelow(3)];
     tuning.steps.max_router_count = 1 + random.DrawBelow(64);

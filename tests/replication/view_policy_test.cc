@@ -30,7 +30,7 @@ TEST(ViewPolicyTest, LeavesACheaperTierOnlyForAGateway) {
   const std::vector<NodeId>& group = topology.ListGroupMembers(PartitionId(0));
   ViewCandidates candidates = ListAllCandidates(topology);
   candidates.tiers.emplace(candidates.tiers.begin())->Insert(group[0]);
-  LinkGraph links(topology.node_count());
+  LinkGraph links;
   BreakLink(links, group[0], group[1]);
   BreakLink(links, group[2], group[0]);
   EXPECT_EQ(ChooseView(topology, links, candidates).value().servers.ListServers(),
@@ -43,7 +43,7 @@ TEST(ViewPolicyTest, LeavesACheaperTierOnlyForAGateway) {
 TEST(ViewPolicyTest, HasNoChoiceIfTwoPartitionsAreDisconnected) {
   const runtime::Topology topology{.groups = {2, 1}};
   const ViewCandidates candidates = ListAllCandidates(topology);
-  LinkGraph links(topology.node_count());
+  LinkGraph links;
   BreakLink(links, candidates.servers[0], candidates.servers[1]);
   EXPECT_FALSE(ChooseView(topology, links, candidates));
 }
@@ -58,7 +58,7 @@ TEST(ViewPolicyTest, ServesEveryGatewayOfAHiddenConnectedPartOf400Servers) {
       const std::vector<NodeId>& group = topology.ListGroupMembers(PartitionId(index));
       part.Insert(group[random.DrawBelow(group.size())]);
     }
-    LinkGraph links(topology.node_count());
+    LinkGraph links;
     const double probability = 0.003 * static_cast<double>(seed);
     for (const NodeId server : candidates.servers) {
       for (NodeId peer; peer.value() < topology.node_count(); peer = peer.GetNext()) {
@@ -78,7 +78,7 @@ TEST(ViewPolicyTest, ServesEveryGatewayOfAHiddenConnectedPartOf400Servers) {
 
 TEST(LateServerTest, IsTheEndOfABrokenLinkThatLeavesTheView) {
   const runtime::Topology topology{.groups = {1, 2}};
-  LinkGraph links(topology.node_count());
+  LinkGraph links;
   links.SetUnreachableNodes(NodeId(1), runtime::ServerSet("\x01"));
   const ViewCandidates candidates{.servers = {NodeId(0), NodeId(1)},
                                   .tiers = {runtime::ServerSet("\x03")},

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "runtime/configuration.h"
 #include "runtime/environment.h"
 
 namespace neurocut {
@@ -29,6 +30,9 @@ class FakeEnvironment final : public runtime::Environment {
 
   NodeId self() const override { return self_; }
   const runtime::Topology& topology() const override { return topology_; }
+  void AdoptConfiguration(const wire::Configuration& changes) override {
+    halt_error_.Update(runtime::ApplyConfiguration(changes, topology_));
+  }
   const runtime::Tuning& tuning() const override { return tuning_; }
   runtime::Tuning& mutable_tuning() { return tuning_; }
   TimePoint GetTime() const override { return time_; }
@@ -46,7 +50,7 @@ class FakeEnvironment final : public runtime::Environment {
   void Halt(Status error) override { halt_error_ = std::move(error); }
 
  private:
-  const runtime::Topology topology_;
+  runtime::Topology topology_;
   runtime::Tuning tuning_;
   const NodeId self_;
   TimePoint time_{1000s};

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "runtime/configuration.h"
 #include "runtime/environment.h"
 #include "tests/simulation/scheduler.h"
 #include "tests/simulation/simulated_cpu.h"
@@ -16,6 +17,8 @@ namespace neurocut::simulation {
 struct Machine {
   SimulatedDisk disk;
   std::unique_ptr<SimulatedCpu> cpu;  // Null without a cost model.
+  // What the running process knows. Null if the nodes never change, so that all share the host's.
+  std::unique_ptr<runtime::Topology> topology;
   Duration clock_offset{};
   Duration slice_duration = 100us;  // Of an Advance call that asks to be called again at once.
   Duration max_disk_job_duration = 4ms;
@@ -66,7 +69,15 @@ class SimulatedProcess final : public runtime::Environment,
   void Kill();
 
   NodeId self() const override { return self_; }
-  const runtime::Topology& topology() const override { return host_.topology(); }
+  const runtime::Topology& topology() const override {
+    return machine_.topology ? *machine_.topology : host_.topology();
+  }
+  void AdoptConfiguration(const wire::Configuration& changes) override {
+    if (is_dead_) return;
+    NEUROCUT_CHECK(machine_.topology != nullptr);
+    Status status = runtime::ApplyConfiguration(changes, *machine_.topology);
+    if (!status.ok()) Halt(std::move(status));
+  }
   TimePoint GetTime() const override { return GetEventLoopTime() + machine_.clock_offset; }
   const runtime::Tuning& tuning() const override { return host_.tuning(); }
   uint64_t DrawRandomBits() override { return scheduler_.random().DrawBits(); }

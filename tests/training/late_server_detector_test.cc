@@ -39,7 +39,7 @@ class LateServerDetectorTest : public testing::Test {
 
   FakeEnvironment environment_{runtime::Topology{runtime::ReplicaGroups(1, 2)}, NodeId(2)};
   const std::vector<NodeId> servers_ = {NodeId(0), NodeId(1)};
-  StepDelays delays_{environment_.topology().node_count()};
+  StepDelays delays_;
   LateServerDetector detector_{environment_, delays_};
   runtime::ServerSet view_;
   std::multimap<TimePoint, std::pair<NodeId, wire::ProcessProbeReply>> replies_;

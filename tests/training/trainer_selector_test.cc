@@ -45,7 +45,7 @@ class TrainerSelectorTest : public testing::Test {
 
   FakeEnvironment environment_{runtime::Topology{runtime::ReplicaGroups(1, 4)}, NodeId(4)};
   const dataflow::RoleAssignment roles_{environment_.topology(), environment_.tuning()};
-  StepDelays delays_{environment_.topology().node_count()};
+  StepDelays delays_;
   TrainerSelector selector_{environment_, roles_, delays_};
   runtime::ServerSet candidates_;
   int probe_count_ = 0;

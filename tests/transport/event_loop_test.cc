@@ -135,8 +135,7 @@ TEST_P(LinkTest, RefusesMismatchedHandshakes) {
   options.model_fingerprint = 7;
   ExpectRefusal(options, "model fingerprint");
   options = MakeOptions(0);
-  options.topology.controller_count = 2;
-  options.topology.gateway_count = 0;
+  options.topology = {.controller_count = 2, .gateway_count = 0, .names = options.topology.names};
   ExpectRefusal(options, "topology");
   ExpectRefusal(MakeOptions(0), "receiver id", 2);
 }

@@ -1,0 +1,26 @@
+// Conversions between a Topology and the messages that store and distribute its changes.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/status.h"
+#include "runtime/topology.h"
+#include "wire/configuration.pb.h"
+
+namespace neurocut::runtime {
+
+// Of all changes since the first configuration. Handshakes and admin states contain them.
+inline constexpr size_t kMaxConfigurationBytes = 256 << 10;
+
+wire::ConfiguredNode DescribeNode(const Topology& topology, NodeId node);
+
+// The nodes of `topology` that have changed after configuration `base_number`.
+wire::Configuration ListChanges(const Topology& topology, uint64_t base_number = 0);
+
+// Advances `topology` to `changes`, unless it is already there or beyond. Fails with
+// kFailedPrecondition, and changes nothing, if `changes` are malformed, start after the topology's
+// number, or give an id to another node. It never writes topology.assignment.
+Status ApplyConfiguration(const wire::Configuration& changes, Topology& topology);
+
+}  // namespace neurocut::runtime
