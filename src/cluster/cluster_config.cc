@@ -1,7 +1,5 @@
 #include "cluster/cluster_config.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <cmath>
 #include <set>
@@ -18,19 +16,8 @@ namespace {
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 
-// Names become file names and certificate subjects.
-Status ValidateName(std::string_view key, const std::string& name) {
-  constexpr size_t kMaxNameBytes = 48;
-  const auto is_allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
-  if (!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, is_allowed)) {
-    return OkStatus();
-  }
-  return MakeError(kInvalid, "{} '{}' must have 1 to {} letters, digits, '-' and '_'", key, name,
-                   kMaxNameBytes);
-}
-
 Status ValidateNode(const NodeConfig& node, bool is_secure) {
-  RETURN_IF_ERROR(ValidateName("name", node.name));
+  RETURN_IF_ERROR(runtime::ValidateName("name", node.name));
   RETURN_IF_ERROR(transport::ValidateHost(node.host));
   if (!is_secure && !transport::Address{node.host}.IsLoopback()) {
     return MakeError(kInvalid, "host '{}' is not loopback, which requires the key 'credentials'",
@@ -182,8 +169,8 @@ StatusOr<std::string> GenerateClusterId() {
 }
 
 Status ValidateClusterConfig(const ClusterConfig& config) {
-  RETURN_IF_ERROR(ValidateName("cluster_id", config.cluster_id));
-  RETURN_IF_ERROR(ValidateName("model_name", config.model_name));
+  RETURN_IF_ERROR(runtime::ValidateName("cluster_id", config.cluster_id));
+  RETURN_IF_ERROR(runtime::ValidateName("model_name", config.model_name));
   if (config.checkpoint_interval_ms == 0) {
     return MakeError(kInvalid, "checkpoint_interval_ms must be positive");
   }

@@ -18,7 +18,7 @@
 namespace neurocut::cluster {
 
 using runtime::kMaxNodeCount;
-inline constexpr uint32_t kMaxThreadCount = 1024;
+using runtime::kMaxThreadCount;
 inline constexpr uint16_t kDefaultHttpPort = 8470;
 inline constexpr const char* kDefaultModelName = "fraud";
 inline constexpr uint32_t kDefaultCheckpointIntervalMs = 10'000;

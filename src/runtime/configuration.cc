@@ -8,16 +8,6 @@ namespace {
 
 constexpr StatusCode kConflict = StatusCode::kFailedPrecondition;
 
-Member ReadMember(const wire::ConfiguredNode& node) {
-  return {.role = node.is_gateway() ? Role::kGateway : Role::kServer,
-          .partition = PartitionId(node.partition()),
-          .zone = node.zone(),
-          .host = node.host(),
-          .port = static_cast<uint16_t>(node.port()),
-          .http_port = static_cast<uint16_t>(node.http_port()),
-          .thread_count = node.thread_count()};
-}
-
 Status CheckEntry(const wire::ConfiguredNode& node, const Topology& topology) {
   if (!wire::ConfiguredNode::State_IsValid(node.state()) ||
       node.partition() >= topology.partition_count) {
@@ -46,6 +36,16 @@ Status CheckActiveMembers(const std::vector<Member>& members, uint32_t partition
 }
 
 }  // namespace
+
+Member ReadMember(const wire::ConfiguredNode& node) {
+  return {.role = node.is_gateway() ? Role::kGateway : Role::kServer,
+          .partition = PartitionId(node.partition()),
+          .zone = node.zone(),
+          .host = node.host(),
+          .port = static_cast<uint16_t>(node.port()),
+          .http_port = static_cast<uint16_t>(node.http_port()),
+          .thread_count = node.thread_count()};
+}
 
 wire::ConfiguredNode DescribeNode(const Topology& topology, NodeId node) {
   const Member& member = topology.GetMember(node);

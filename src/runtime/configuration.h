@@ -13,6 +13,8 @@ namespace neurocut::runtime {
 // Of all changes since the first configuration. Handshakes and admin states contain them.
 inline constexpr size_t kMaxConfigurationBytes = 256 << 10;
 
+// Without the state and the change number.
+Member ReadMember(const wire::ConfiguredNode& node);
 wire::ConfiguredNode DescribeNode(const Topology& topology, NodeId node);
 
 // The nodes of `topology` that have changed after configuration `base_number`.

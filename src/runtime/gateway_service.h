@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -12,6 +13,7 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "runtime/score_trace.h"
+#include "runtime/topology.h"
 #include "wire/export.pb.h"
 #include "wire/log.pb.h"
 #include "wire/status.pb.h"
@@ -104,6 +106,8 @@ struct StatusReply {
   // A partition of which this gateway reaches no server that holds `current`.
   std::optional<PartitionId> unreachable_partition;
   std::optional<wire::GuardReport> guards;  // At `current` or a later version.
+  // It has every node of `report`. Null while the first configuration holds.
+  std::shared_ptr<const Topology> topology;
 
   bool CanScore(TimePoint now) const {
     return current && now - current->committed_after < kMaxVersionAge && !unreachable_partition &&

@@ -1,5 +1,7 @@
 #include "runtime/topology.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 #include <map>
@@ -41,6 +43,17 @@ std::string_view GetRoleName(Role role) {
 std::string_view GetStateName(NodeState state) {
   constexpr std::array kNames = {"active", "joining", "draining", "leaving", "moving", "removed"};
   return kNames.at(std::to_underlying(state));
+}
+
+Status ValidateName(std::string_view key, const std::string& name) {
+  constexpr size_t kMaxNameBytes = 48;
+  const auto is_allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
+  if (!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, is_allowed)) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} '{}' must have 1 to {} letters, digits, '-' and '_'", key, name,
+                   kMaxNameBytes);
 }
 
 ReplicaGroups::ReplicaGroups(const std::vector<PartitionId>& server_partitions) {

@@ -9,11 +9,13 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/status.h"
 #include "model/layer_assignment.h"
 
 namespace neurocut::runtime {
 
 inline constexpr uint32_t kMaxNodeCount = 4096;  // Including the removed nodes.
+inline constexpr uint32_t kMaxThreadCount = 1024;
 
 enum class Role { kServer, kController, kGateway };
 
@@ -30,6 +32,8 @@ enum class NodeState {
 
 std::string_view GetRoleName(Role role);
 std::string_view GetStateName(NodeState state);
+// Names become file names and certificate subjects. An error names `key`.
+Status ValidateName(std::string_view key, const std::string& name);
 
 struct Member {
   Role role = Role::kServer;

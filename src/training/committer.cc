@@ -106,14 +106,9 @@ bool Committer::FinishCommitIfDecided() {
 }
 
 void Committer::PublishState() {
-  const runtime::Topology& topology = parts_.environment.topology();
-  std::vector<NodeId> gateways(topology.gateway_count);
-  for (uint32_t index = 0; index < gateways.size(); ++index) {
-    gateways[index] = topology.GetGateway(index);
-  }
   wire::Envelope message;
   *message.mutable_commit_notice() = head();
-  parts_.environment.Multicast(gateways, message);
+  parts_.environment.Multicast(parts_.environment.topology().gateways, message);
   parts_.replicas.FinishAttempt(head().state());
 }
 

@@ -127,7 +127,7 @@ std::optional<TimePoint> PassPhase::FindDispatchTime(uint32_t execution_number) 
 
 Cut PassPhase::MakeCut() const {
   NEUROCUT_CHECK(is_complete());
-  Cut cut(environment_.topology().server_count(), settings_.layers.size());
+  Cut cut(environment_.topology().node_count(), settings_.layers.size());
   for (const Pass& pass : passes_) {
     if (pass.slices.empty()) continue;
     cut.AddExecution(pass.slices, *FindUsableExecution(pass)->report, pass.is_retained,
@@ -286,7 +286,7 @@ bool PassPhase::IsWellFormed(const PassPlan& slices, const wire::PassReport& rep
   return report.slices_size() == std::ssize(slices) && report.logits_size() == row_count &&
          report.totals().active_counts_size() == std::ssize(settings_.layers) &&
          std::ranges::all_of(report.gradient_servers(), [this](uint32_t server) {
-           return server < environment_.topology().server_count();
+           return environment_.topology().IsServer(NodeId(server));
          });
 }
 

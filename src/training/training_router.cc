@@ -86,7 +86,7 @@ void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& re
   router_.SetServerWeights(server_weights_);
   runtime::ServerSet late_servers;
   for (const uint32_t server : request.late_servers()) {
-    if (server < environment_.topology().server_count()) late_servers.Insert(NodeId(server));
+    if (environment_.topology().IsServer(NodeId(server))) late_servers.Insert(NodeId(server));
   }
   router_.SetLateServers(std::move(late_servers));
   last_commit_time_ = now - request.version_age_ms() * 1ms;

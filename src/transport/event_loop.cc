@@ -198,6 +198,7 @@ class AsioEventLoop final : public EventLoop {
     RETURN_IF_ERROR(runtime::ApplyConfiguration(changes, options.topology));
     if (topology().configuration_number == old_number) return OkStatus();
     AddNewNodes(topology(), options.addresses, options.replacement_counts);
+    if (options.on_replacement) options.on_replacement(options.replacement_counts);
     if (options.on_configuration) options.on_configuration(topology());
     if (!topology().IsMember(self())) {
       Halt(MakeRemovedError(topology().GetName(self())));

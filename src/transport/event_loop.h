@@ -31,7 +31,8 @@ struct EventLoopOptions {
   // with a lower count of its own is refused, and a higher count for `self` ends Run with
   // MakeReplacedError.
   ReplacementCounts replacement_counts;
-  // Runs on the node's thread whenever a count has risen, and gets all of them. May be null.
+  // Runs on the node's thread whenever a count has risen or the topology has changed, and gets all
+  // counts. May be null.
   std::function<void(const ReplacementCounts&)> on_replacement;
   // Runs on the node's thread whenever the topology has changed. If that has removed `self`, Run
   // then ends with MakeRemovedError. May be null.
