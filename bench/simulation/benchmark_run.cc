@@ -17,6 +17,9 @@ namespace {
 constexpr double kBaseScoresPerSecond = 25'000;
 constexpr double kBaseTrainingRowsPerSecond = 40'000;
 constexpr uint32_t kRowsPerBatch = 100;
+// A packet takes about 70 us of a gateway's cores in all. The cost model has only the part of that
+// which delays it on three cores.
+constexpr double kOneCoreGatewaySlowdown = 1.8;
 constexpr Duration kStartTimeout = 30s;
 // After the end of the load. A batch that is still unacknowledged has missed the benchmark's limit.
 constexpr Duration kAcknowledgementTimeout = 2s;
@@ -94,8 +97,9 @@ StatusOr<RunSummary> RunBenchmark(const std::string& model_path, BenchmarkOption
   Scheduler scheduler(options.seed, options.is_tracing ? stdout : nullptr);
   SimulatedCluster cluster(scheduler, *network, options.cluster);
   for (uint32_t index = 0; index < options.path.one_core_gateway_count; ++index) {
-    cluster.GetMachine(cluster.topology().GetGateway(index)).cpu =
-        std::make_unique<SimulatedCpu>(scheduler, costs, /*has_network_core=*/false);
+    auto cpu = std::make_unique<SimulatedCpu>(scheduler, costs, /*has_network_core=*/false);
+    cpu->set_slowdown(cpu->slowdown() * kOneCoreGatewaySlowdown);
+    cluster.GetMachine(cluster.topology().GetGateway(index)).cpu = std::move(cpu);
   }
   const bool has_started =
       scheduler.RunUntil([&] { return IsViewComplete(cluster); }, kStartTimeout);

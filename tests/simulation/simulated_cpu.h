@@ -29,6 +29,7 @@ class SimulatedCpu {
 
   // The factor by which this machine multiplies every cost.
   double slowdown() const { return slowdown_; }
+  void set_slowdown(double slowdown) { slowdown_ = slowdown; }
   const CpuUsage& usage() const { return usage_; }
   CpuUsage TakeUsage() { return std::exchange(usage_, {}); }
   // On a busy host, an idle core or host thread that gets work first waits for a log-normal time
