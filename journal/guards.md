@@ -95,12 +95,54 @@ Good rows over 0.5 with drafted limits, before and after the change:
 
 Mixed batches of 10 and of 100 rows, and two feeds in the order of events, had no refusal on any table.
 
-What remains:
+That bucket had holes. Batches with over 5% good rows counted as an attack wave, and tiny batches under new producer ids as events.
+Such feeds raised false declines from 15 to 606 and 2,801 of 4,951 payments. [The next section](#weights-instead-of-exemptions) replaces it.
 
-- The longest permitted run of good rows lowers the scores. On the handbook, frauds over 0.5 fall from 143 to 106, and on the generated tables the mean falls to a ninth.
-  I left that limit alone. The handbook's own longest run is a fifth of it, and a lower limit would stop training whenever fraud becomes a few times rarer.
-- Batches with over 5% good rows count as an attack wave, and so do interleaved feeds of several producers with under 8 rows in a batch.
-- A real burst of over 20 consecutive frauds in small batches can be refused, unless the drafted file had bursts of half that length. So can a long wave with mostly fraud.
+The longest permitted run of good rows still lowers the scores. On the handbook, frauds over 0.5 fall from 143 to 106, and on the generated tables the mean falls to a ninth.
+I left that limit alone. The handbook's own longest run is a fifth of it, and a lower limit would stop training whenever fraud becomes a few times rarer.
+
+## Weights instead of exemptions
+
+A feed of 5 chargebacks and 2 good rows has the labels of a wave with 71% fraud. So each refusal either admits that feed or stops that wave, and a stopped
+mixed stream brings no good rows that would refill a bucket. The bound had to become a weight.
+
+| Option | Result |
+|---|---|
+| Refuse by label counts | See above. Not built. |
+| Weight by label counts, or subtract the change of the prior from the logit | A wave that the model has learned still counts. A rise from 0.1% to 4% would divide the weight of all other frauds by over 10. Not built. |
+| Weight by errors, predicted from earlier steps | One large step with new frauds exceeds the bound by any factor. Not built. |
+| Weight by the step's own errors (chosen) | They are known after the passes and do not depend on the weight. A limited step repeats its passes once, and other steps cost two more integers in each pass report. |
+
+The weight is in the step's record, so a replay or an archive needs no state of the bucket. The reference computes it again, so `verify` checks the rule too.
+
+Each table was drafted and trained on a history: 200,000 handbook rows (0.46% fraud), 20,000 of the test's rows (2.6%) or 7,000 sales (8%). Each figure is one run from a snapshot of that,
+with batches that have a range of sequences. "30 + 70" is a batch of 30 later frauds and 70 later good rows, until 1,400 frauds are sent (900 for 90 + 10, and 300 for 5 + 2).
+A wave gives good rows a new terminal and the label 1. False declines are counted on 9,906, 9,762 and 1,870 other good rows.
+
+| Refill by each good row | Handbook: 90 + 10 | 5 + 2 | 30 + 70 | 40 + 360 | Test: 90 + 10 | 40 + 360 |
+|---|---|---|---|---|---|---|
+| Before the feed | 14 | 14 | 14 | 14 | 0 | 0 |
+| No limit | 8,234 | 2,145 | 2,636 | 156 | 9,759 | 264 |
+| Its error and 0.5 of the fraud rate; burst 16 | 110 | 368 | 1,527 | 156 | 207 | 270 |
+| Its error and 0.25 of the rate; burst 12 | 56 | 83 | 253 | 208 | 104 | 270 |
+| Half its error, half the usual error, and 0.25; burst 10 | 42 | 51 | 36 | 55 | 110 | 265 |
+| The same, with credit that halves after 20 frauds instead of 100 | 34 | 46 | 35 | 57 | 42 | 264 |
+| The same, with burst 8 (chosen) | 29 | 31 | 32 | 57 | 42 | 246 |
+
+My first guess was that the signed sum of the errors is the shift of the scores. It only fixes the intercept. The frauds raise their own terminals and customers,
+the good rows there get larger errors, and those refill the bucket: the sum stayed near 20 while the mean score rose eightfold. Half of the refill
+therefore comes from the history. The other half starts an empty or imported model, and speeds up waves.
+
+Credit that lasted 100 frauds let ordinary noise add 5 to 8 rows to the burst, and let single chargebacks overshoot after the longest run of good rows (53 false declines of 1,950, against 0).
+
+The sales went from 29 false declines to at most 107 (591 without the limit), after one batch of 1,400 + 1,400. The limit took no weight during any of the three histories.
+
+What it costs:
+
+- A wave that is spread over many new values is learned later; [the guide](../docs/guards.md#feeds-of-one-label) has the figures. With 30% of the test's rows on 100 terminals,
+  their mean score after 1,500 and 5,000 rows was 0.11 and 0.98, against 0.95 and 0.99. On 5 terminals, it was 0.99 after 1,500 rows.
+- A stream whose frauds come late in batches of 100 loses about 40% of their weight. On the test's rows the mean score after such a batch was 0.017 instead of 0.026, and on the other tables within 6%.
+- A limited step runs its passes twice.
 
 ## Where the run is kept
 

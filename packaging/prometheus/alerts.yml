@@ -208,6 +208,12 @@ groups:
         annotations:
           summary: The model has learned more consecutive {{ $labels.label }} rows than its limit, so scores are biased.
 
+      - alert: NeurocutFeedLimitReached
+        expr: max by (job) (delta(neurocut_feed_discounted_rows[10m])) > 100
+        labels: {severity: warning}
+        annotations:
+          summary: Rows of the rarer label get a lower weight. An attack wave or a backlog of labels has arrived.
+
       - alert: NeurocutRequiredFieldSuspended
         expr: max by (job) (neurocut_suspended_fields) > 0
         for: 1h

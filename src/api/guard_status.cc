@@ -20,6 +20,7 @@ nlohmann::ordered_json DescribeGuards(const wire::GuardReport& report) {
           {"feed_burst_rows", report.feed_burst_rows()},
           {"feed_interval_rows", report.feed_interval_rows()},
           {"feed_available_rows", report.feed_available_rows()},
+          {"feed_discounted_rows", report.feed_discounted_rows()},
           {"model_feed_burst_rows", report.model_feed_burst_rows()},
           {"required_fields", list_names(report.required_fields())},
           {"suspended_fields", list_names(report.suspended_fields())}};
@@ -44,6 +45,10 @@ std::vector<std::string> ListGuardWarnings(const wire::GuardReport& report) {
     warnings.push_back(fmt::format("the limit on feeds of {} rows is lifted",
                                    model::kLabelNames[report.feed_label()]));
   }
+  if (report.feed_burst_rows() != 0 && report.feed_available_rows() == 0) {
+    warnings.push_back(fmt::format("the feed limit is reached, so {} rows get a lower weight",
+                                   model::kLabelNames[report.feed_label()]));
+  }
   for (const std::string& name : report.suspended_fields()) {
     warnings.push_back(fmt::format("the requirement of field {:?} is suspended", name));
   }
@@ -63,6 +68,8 @@ void AppendGuardMetrics(const wire::GuardReport& report, Families& families) {
   auto& limits = AddFamily("label_run_limit", "The limit on that run, or 0 for none.", families);
   AddSeries(limits, report.max_negative_run(), make_labels(false));
   AddSeries(limits, report.max_positive_run(), make_labels(true));
+  AddValue("feed_discounted_rows", "The weight that the feed limit has taken from learned rows.",
+           report.feed_discounted_rows(), families);
   AddValue("suspended_fields", "Required fields that a score may lack.",
            report.suspended_fields_size(), families);
 }

@@ -216,7 +216,7 @@ void Pass::State::ComputeOutputErrors() {
   step.active_counts.resize(tables.size());
   output_errors.resize(row_count());
   const model::OutputErrorRule error_rule(graph.settings(), input.parameters.output_bias,
-                                          input.output_bias_rate);
+                                          input.output_bias_rate, input.label_weights);
   for (size_t slice = 0; slice < is_rejected.size(); ++slice) {
     if (is_rejected[slice] != 0) continue;
     const uint32_t begin = header.slice_offsets[slice];
@@ -225,7 +225,9 @@ void Pass::State::ComputeOutputErrors() {
     step.row_weights += model::ComputeRowWeights(graph.settings(), input.arithmetic_version,
                                                  input.rows, begin, end);
     for (uint32_t row = begin; row < end; ++row) {
-      const auto errors = error_rule.ComputeErrors(result.rows[row].logit, input.labels[row] != 0);
+      const bool label = input.labels[row] != 0;
+      const auto errors = error_rule.ComputeErrors(result.rows[row].logit, label);
+      step.label_errors[label] += errors.absolute_error;
       output_errors[row] = errors.output_error;
       step.output_bias_gradient += errors.output_bias_gradient;
     }

@@ -30,6 +30,7 @@ struct PassInput {
   std::vector<uint8_t> labels;
   std::vector<uint32_t> slice_row_counts;
   std::optional<float> output_bias_rate;  // Of the step. If absent, that of the model.
+  model::LabelWeights label_weights = model::kFullLabelWeights;
   uint32_t arithmetic_version = model::kArithmeticVersion;  // Older only in a replay.
   // The rows are acknowledged, so kMaxVisitLimit replaces max_visits_per_row. After a memory error,
   // a replay can visit more connections than the original step did.

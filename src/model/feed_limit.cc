@@ -5,43 +5,79 @@
 namespace neurocut::model {
 namespace {
 
-// Adding one row of the other label to a batch must not exempt it from the limit.
-constexpr uint64_t kMinRowsPerOtherLabelRow = 19;
+constexpr uint64_t kMinFeedRows = 8;
+constexpr uint64_t kMinFeedRowsPerOtherRow = 19;
+// A step with this many rows of the limited label halves the credit that it leaves. A lasting fall
+// of the scores, like that of an empty model, therefore admits no later burst.
+constexpr double kCreditHalvingRows = 20;
+
+// A step with this much weighted error halves the sums of the history.
+constexpr double kHistoryHalvingError = 256;
+// Of the usual error. It lets the history follow a lasting rise.
+constexpr double kMinMarginShare = 0.25;
+
+struct Refill {
+  double expected_error = 0;  // It may become credit.
+  double margin = 0;
+};
+
+// A calibrated model has equal errors for both labels. With those of the other label alone, a feed
+// would raise its own refill without bound. With the history alone, an attack wave would be slow.
+Refill ComputeRefill(const FeedLimit& limit, const FeedUsage& usage, const StepLabels& step) {
+  const auto row_count = static_cast<double>(step.row_counts[!limit.label]);
+  const double usual_error =
+      row_count * usage.history_error / std::max(usage.history_rows, usage.history_error + 1);
+  return {.expected_error = (usual_error + ToFloat(step.errors[!limit.label])) / 2,
+          .margin = std::max(row_count / static_cast<double>(limit.interval_rows),
+                             kMinMarginShare * usual_error)};
+}
+
+// An admin may have lowered burst_rows below excess_error.
+double ComputeAvailableError(const FeedLimit& limit, const FeedUsage& usage) {
+  return std::max(0.0, static_cast<double>(limit.burst_rows) - usage.excess_error);
+}
 
 }  // namespace
 
-bool IsSingleLabel(LabelRowCounts row_counts, bool label) {
-  return row_counts[label] != 0 &&
-         row_counts[label] >= kMinRowsPerOtherLabelRow * row_counts[!label];
+bool IsExcessiveFeed(LabelRowCounts row_counts, bool label, uint64_t available_rows) {
+  return row_counts[label] >= std::max({kMinFeedRows, kMinFeedRowsPerOtherRow * row_counts[!label],
+                                        2 * available_rows + 1});
 }
 
-bool FeedUsage::AddBatch(const FeedLimit& limit, uint64_t batch_producer_hash,
-                         LabelRowCounts row_counts) {
+LabelWeights FeedUsage::ChooseWeights(const FeedLimit& limit, const StepLabels& step) const {
+  const double error = ToFloat(step.errors[limit.label]);
+  const Refill refill = ComputeRefill(limit, *this, step);
+  const double max_error =
+      ComputeAvailableError(limit, *this) + refill.expected_error + refill.margin;
+  LabelWeights weights = kFullLabelWeights;
+  if (limit.burst_rows != 0 && error > max_error) {
+    weights[limit.label] = static_cast<float>(max_error / error);
+  }
+  return weights;
+}
+
+void FeedUsage::AddStep(const FeedLimit& limit, const StepLabels& step, LabelWeights weights) {
   if (limit.burst_rows == 0) {
-    *this = {};
-    return true;
+    *this = {.discounted_rows = discounted_rows};
+    return;
   }
-  const uint64_t max_deficit_rows = limit.burst_rows * limit.interval_rows;
-  deficit_rows = std::min(deficit_rows, max_deficit_rows);  // An admin may have lowered the limit.
-  deficit_rows -= std::min(deficit_rows, row_counts[!limit.label]);
-  if (!IsSingleLabel(row_counts, limit.label)) {
-    if (batch_producer_hash == producer_hash && row_counts[!limit.label] != 0) {
-      producer_hash = producer_run_rows = 0;
-    }
-    return true;
-  }
-  if (batch_producer_hash != producer_hash) producer_run_rows = 0;
-  producer_hash = batch_producer_hash;
-  producer_run_rows += row_counts[limit.label];
-  if (producer_run_rows < kMinFeedRunRows) return true;
-  const uint64_t new_deficit_rows = deficit_rows + row_counts[limit.label] * limit.interval_rows;
-  deficit_rows = std::min(new_deficit_rows, max_deficit_rows);
-  return new_deficit_rows <= max_deficit_rows;
+  const auto burst_rows = static_cast<double>(limit.burst_rows);
+  const auto row_count = static_cast<double>(step.row_counts[limit.label]);
+  const double weight = weights[limit.label];
+  const double error = weight * ToFloat(step.errors[limit.label]);
+  const Refill refill = ComputeRefill(limit, *this, step);
+  const double sum = std::min(excess_error, burst_rows) + error - refill.expected_error;
+  excess_error = sum > 0 ? std::clamp(sum - refill.margin, 0.0, burst_rows)
+                         : std::max(sum, -static_cast<double>(kMaxFeedCreditRows)) /
+                               (1 + row_count / kCreditHalvingRows);
+  const double divisor = 1 + error / kHistoryHalvingError;
+  history_error = (history_error + error) / divisor;
+  history_rows = (history_rows + static_cast<double>(step.row_counts[!limit.label])) / divisor;
+  discounted_rows += (1 - weight) * row_count;
 }
 
 uint64_t FeedUsage::CountAvailableRows(const FeedLimit& limit) const {
-  const uint64_t max_deficit_rows = limit.burst_rows * limit.interval_rows;
-  return (max_deficit_rows - std::min(deficit_rows, max_deficit_rows)) / limit.interval_rows;
+  return limit.burst_rows == 0 ? 0 : static_cast<uint64_t>(ComputeAvailableError(limit, *this));
 }
 
 }  // namespace neurocut::model

@@ -1,44 +1,65 @@
-// The rate limit on rows of the rarer label that arrive without the other label. It is a token
-// bucket whose clock is the count of learned rows with the other label. See docs/guards.md.
+// The bound on how far rows of the rarer label may raise all scores. See docs/guards.md.
+//
+// A row moves the parameters in proportion to its error. A token bucket therefore bounds the errors
+// of that label's rows, and rows of the other label refill it by about the errors that usually come
+// with them. Its state depends on neither batches nor producers. A step that would exceed it learns
+// the limited label with a lower weight. journal/guards.md has the measurements.
 #pragma once
 
 #include <array>
 #include <cstdint>
 
+#include "model/arithmetic.h"
+
 namespace neurocut::model {
 
-// Indexed by label.
+// All three are indexed by label.
 using LabelRowCounts = std::array<uint64_t, 2>;
+using LabelErrors = std::array<Fixed, 2>;   // The sum of the scores' distances from the label.
+using LabelWeights = std::array<float, 2>;  // The factor of each row's error, in [0, 1].
+inline constexpr LabelWeights kFullLabelWeights = {1, 1};
 
-// For burst_rows and interval_rows, so that their products fit in 64 bits.
-inline constexpr uint64_t kMaxFeedLimitRows = 1'000'000'000;
-// Chance explains a shorter run of one producer, also during an attack wave.
-inline constexpr uint64_t kMinFeedRunRows = 8;
+inline constexpr uint64_t kMaxFeedLimitRows = 1'000'000'000;  // For burst_rows and interval_rows.
+// After rows of the other label have lowered the scores, the bucket holds up to this much more, so
+// that a late batch of the limited label can restore them.
+inline constexpr uint64_t kMaxFeedCreditRows = 150;
 
+// Its unit is the error of a row that the model gets entirely wrong.
 struct FeedLimit {
-  bool label = true;           // The limited label.
-  uint64_t burst_rows = 0;     // The capacity of the bucket. 0 means no limit.
-  uint64_t interval_rows = 1;  // This many rows of the other label refill it by one row. Never 0.
+  bool label = true;        // The limited label.
+  uint64_t burst_rows = 0;  // The capacity of the bucket. 0 means no limit.
+  // This many rows of the other label add at least one more than is usual. Never 0.
+  uint64_t interval_rows = 1;
 
   bool operator==(const FeedLimit&) const = default;
 };
 
-// Whether at least 95% of the rows have `label`, and there is such a row.
-bool IsSingleLabel(LabelRowCounts row_counts, bool label);
+// Whether so many of the rows have `label` that chance does not explain it, and the bucket may take
+// over half of their weight. They are then refused, so that their sender can resend them. The bound
+// does not depend on that refusal.
+bool IsExcessiveFeed(LabelRowCounts row_counts, bool label, uint64_t available_rows);
 
-// The state of the bucket after a sequence of batches. The default is a full bucket.
+// Sums over the applied rows of one step.
+struct StepLabels {
+  LabelRowCounts row_counts{};
+  LabelErrors errors{};
+};
+
+// The state of the bucket after a sequence of steps. The default is a full bucket.
 struct FeedUsage {
-  // The rows of the other label that would fill the bucket.
-  uint64_t deficit_rows = 0;
-  // The producer of the latest single-label batch, and its rows in consecutive such batches. They
-  // distinguish a feed with tiny batches from a producer that sends each event as it occurs.
-  uint64_t producer_hash = 0;
-  uint64_t producer_run_rows = 0;
+  // The limited label's weighted errors, less the refills. In [-kMaxFeedCreditRows, burst_rows].
+  double excess_error = 0;
+  // Decaying sums of those errors, and of the other label's rows. Their ratio is the usual error.
+  double history_error = 0;
+  double history_rows = 0;
+  // The sum of 1 - weight over the rows so far.
+  double discounted_rows = 0;
 
-  // Returns false if the batch takes more rows than the bucket has. The bucket is then empty.
-  [[nodiscard]] bool AddBatch(const FeedLimit& limit, uint64_t batch_producer_hash,
-                              LabelRowCounts row_counts);
-  // The rows in the bucket.
+  // The highest weights with which the next step stays within `limit`.
+  LabelWeights ChooseWeights(const FeedLimit& limit, const StepLabels& step) const;
+  // Requires that `weights` do not exceed those of ChooseWeights.
+  void AddStep(const FeedLimit& limit, const StepLabels& step, LabelWeights weights);
+  // This many rows of the limited label get their full weight, whatever their errors.
   uint64_t CountAvailableRows(const FeedLimit& limit) const;
   bool operator==(const FeedUsage&) const = default;
 };

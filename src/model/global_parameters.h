@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/arithmetic.h"
+#include "model/feed_limit.h"
 #include "model/regulation.h"
 #include "model/settings.h"
 
@@ -23,6 +24,7 @@ struct StepTotals {
   Fixed output_bias_gradient = 0;
   std::vector<uint64_t> active_counts;  // One for each layer; the input layer's is not used.
   RowWeights row_weights;               // The sum of ComputeRowWeights.
+  LabelErrors label_errors{};
 };
 
 GlobalParameters GetInitialGlobalParameters(const ModelSettings& settings);

@@ -29,17 +29,19 @@ bool IsBaseRateTracked(const ModelSettings& settings, float output_bias_rate) {
 }  // namespace
 
 OutputErrorRule::OutputErrorRule(const ModelSettings& settings, AdagradParameter output_bias,
-                                 std::optional<float> output_bias_rate)
+                                 std::optional<float> output_bias_rate, LabelWeights label_weights)
     : has_base_rate_bias_(settings.has_base_rate_bias),
       base_rate_(ComputeScore(output_bias.value)),
       error_scale_(IsBaseRateTracked(settings, output_bias_rate.value_or(settings.output_bias_rate))
                        ? std::clamp(output_bias.square_sum / kWarmUpRowCount, kMinErrorScale, 1.0F)
-                       : 1) {}
+                       : 1),
+      label_weights_(label_weights) {}
 
 OutputErrorRule::RowErrors OutputErrorRule::ComputeErrors(float logit, bool label) const {
   const float error = ComputeOutputError(logit, label);
-  return {error * error_scale_,
-          ToFixed(has_base_rate_bias_ ? base_rate_ - (label ? 1.0F : 0.0F) : error)};
+  const float bias_error = has_base_rate_bias_ ? base_rate_ - (label ? 1.0F : 0.0F) : error;
+  const float weight = label_weights_[label];
+  return {error * error_scale_ * weight, ToFixed(bias_error * weight), ToFixed(std::abs(error))};
 }
 
 AdagradParameter UpdateOutputBias(const ModelSettings& settings, AdagradParameter output_bias,

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "model/arithmetic.h"
+#include "model/feed_limit.h"
 #include "model/settings.h"
 
 namespace neurocut::model {
@@ -75,12 +76,14 @@ class OutputErrorRule {
   struct RowErrors {
     float output_error = 0;  // To backpropagate.
     Fixed output_bias_gradient = 0;
+    Fixed absolute_error = 0;  // The distance of the score from the label, without any weight.
   };
 
   // `output_bias` is that of the version that the step evaluates. The step's `output_bias_rate`, if
   // given, replaces that of `settings`.
   OutputErrorRule(const ModelSettings& settings, AdagradParameter output_bias,
-                  std::optional<float> output_bias_rate = std::nullopt);
+                  std::optional<float> output_bias_rate = std::nullopt,
+                  LabelWeights label_weights = kFullLabelWeights);
 
   RowErrors ComputeErrors(float logit, bool label) const;
 
@@ -88,6 +91,7 @@ class OutputErrorRule {
   bool has_base_rate_bias_;
   float base_rate_;
   float error_scale_;
+  LabelWeights label_weights_;
 };
 
 // `gradient` sums RowErrors::output_bias_gradient over the step's `row_count` rows.

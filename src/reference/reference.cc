@@ -167,9 +167,19 @@ ReferenceStepResult Reference::ApplyStep(std::span<const model::LabelledRows> ba
   version_ = version_.GetNext();
   ReferenceStepResult result;
   result.batches.resize(batches.size());
-  if (!ComputeGradients(batches, result)) {
+  model::LabelWeights weights = label_weights_.value_or(model::kFullLabelWeights);
+  const auto recompute_gradients = [&] {
     for (Worker& worker : workers_) std::ranges::fill(worker.shards, GradientTerms());
-    NEUROCUT_CHECK(ComputeGradients(batches, result));
+    NEUROCUT_CHECK(ComputeGradients(batches, weights, result));
+  };
+  if (!ComputeGradients(batches, weights, result)) recompute_gradients();
+  const model::StepLabels labels = SumLabels(batches, result);
+  result.totals.label_errors = labels.errors;
+  if (!label_weights_) {
+    const model::FeedLimit& limit = state_.settings.guards.feed_limit;
+    weights = feed_usage_.ChooseWeights(limit, labels);
+    feed_usage_.AddStep(limit, labels, weights);
+    if (weights != model::kFullLabelWeights) recompute_gradients();
   }
 
   ReferenceTotals& totals = result.totals;
@@ -215,8 +225,22 @@ ReferenceStepResult Reference::ReplayStep(std::span<const model::LabelledRows> b
   return result;
 }
 
+model::StepLabels Reference::SumLabels(std::span<const model::LabelledRows> batches,
+                                       const ReferenceStepResult& result) const {
+  model::StepLabels labels;
+  for (size_t index = 0; index < batches.size(); ++index) {
+    if (result.batches[index].is_rejected) continue;
+    for (const uint8_t label : batches[index].labels) ++labels.row_counts[label != 0];
+  }
+  for (const Worker& worker : workers_) {
+    for (const bool label : {false, true})
+      labels.errors[label] += worker.totals.label_errors[label];
+  }
+  return labels;
+}
+
 bool Reference::ComputeGradients(std::span<const model::LabelledRows> batches,
-                                 ReferenceStepResult& result) {
+                                 model::LabelWeights weights, ReferenceStepResult& result) {
   for (Worker& worker : workers_) {
     worker.totals = {};
     worker.totals.active_counts.resize(state_.settings.layers.size());
@@ -238,7 +262,8 @@ bool Reference::ComputeGradients(std::span<const model::LabelledRows> batches,
   const model::OutputErrorRule error_rule(step_settings_, state_.global_parameters.output_bias,
                                           arithmetic_version_ == model::kFirstArithmeticVersion
                                               ? initial_output_bias_rate_
-                                              : step_settings_.output_bias_rate);
+                                              : step_settings_.output_bias_rate,
+                                          weights);
   RunOverRows(thread_pool_, rows.size(), [&](size_t task_index, size_t thread_index) {
     const auto [batch_index, row_index] = rows[task_index];
     const model::LabelledRows& batch = batches[batch_index];

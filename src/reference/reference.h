@@ -64,6 +64,8 @@ class Reference {
     arithmetic_version_ = arithmetic_version;
     initial_output_bias_rate_ = initial_output_bias_rate;
   }
+  // Later steps use `weights`, instead of those that the model's feed limit gives.
+  void SetLabelWeights(model::LabelWeights weights) { label_weights_ = weights; }
   // Advances to the next version. `batches` may be empty, and holds at most kMaxRowsPerStep rows.
   ReferenceStepResult ApplyStep(std::span<const model::LabelledRows> batches);
   // The same for batches that a cluster has acknowledged, with kMaxVisitLimit as the limit of a
@@ -97,7 +99,11 @@ class Reference {
 
   // Evaluates the batches that `result` does not mark as rejected, and leaves their gradient terms
   // in the workers. Returns false if it rejected another batch: the terms are then not usable.
-  bool ComputeGradients(std::span<const model::LabelledRows> batches, ReferenceStepResult& result);
+  bool ComputeGradients(std::span<const model::LabelledRows> batches, model::LabelWeights weights,
+                        ReferenceStepResult& result);
+  // Of the rows that ComputeGradients has evaluated.
+  model::StepLabels SumLabels(std::span<const model::LabelledRows> batches,
+                              const ReferenceStepResult& result) const;
   // Both consume the shard's terms in all workers. `scratch` is the calling thread's worker.
   void UpdateNeurons(size_t shard_index, Worker& scratch, ShardUpdate& update);
   void UpdateConnections(size_t shard_index, Worker& scratch, ShardUpdate& update);
@@ -110,6 +116,8 @@ class Reference {
   model::ModelSettings step_settings_ = network_.settings();
   uint32_t arithmetic_version_ = model::kArithmeticVersion;
   float initial_output_bias_rate_ = 0;
+  std::optional<model::LabelWeights> label_weights_;
+  model::FeedUsage feed_usage_;
   std::vector<Worker> workers_;  // One for each thread.
   size_t shard_count_ = 0;       // Of the current step.
   Version version_;

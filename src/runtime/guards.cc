@@ -49,17 +49,30 @@ wire::LabelRun MakeLabelRunMessage(model::LabelRun run) {
 }
 
 model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message) {
-  return {.deficit_rows = message.deficit_rows(),
-          .producer_hash = message.producer_hash(),
-          .producer_run_rows = message.producer_run_rows()};
+  return {.excess_error = message.excess_error(),
+          .history_error = message.history_error(),
+          .history_rows = message.history_rows(),
+          .discounted_rows = message.discounted_rows()};
 }
 
 wire::FeedUsage MakeFeedUsageMessage(const model::FeedUsage& usage) {
   wire::FeedUsage message;
-  message.set_deficit_rows(usage.deficit_rows);
-  message.set_producer_hash(usage.producer_hash);
-  message.set_producer_run_rows(usage.producer_run_rows);
+  message.set_excess_error(usage.excess_error);
+  message.set_history_error(usage.history_error);
+  message.set_history_rows(usage.history_rows);
+  message.set_discounted_rows(usage.discounted_rows);
   return message;
+}
+
+model::LabelWeights GetLabelWeights(const wire::Record& record) {
+  if (!record.has_label_weights()) return model::kFullLabelWeights;
+  return {record.label_weights().negative(), record.label_weights().positive()};
+}
+
+void SetLabelWeights(wire::Record& record, model::LabelWeights weights) {
+  if (weights == model::kFullLabelWeights) return record.clear_label_weights();
+  record.mutable_label_weights()->set_negative(weights[0]);
+  record.mutable_label_weights()->set_positive(weights[1]);
 }
 
 model::LabelRunLimits GetRunLimits(const model::GuardSettings& settings,
@@ -101,6 +114,7 @@ wire::GuardReport MakeGuardReport(const model::GuardSettings& settings,
   report.set_feed_burst_rows(feed_limit.burst_rows);
   report.set_feed_interval_rows(feed_limit.interval_rows);
   report.set_feed_available_rows(ReadFeedUsage(record.feed_usage()).CountAvailableRows(feed_limit));
+  report.set_feed_discounted_rows(static_cast<uint64_t>(record.feed_usage().discounted_rows()));
   report.set_model_feed_burst_rows(settings.feed_limit.burst_rows);
   for (uint32_t index = 0; const std::string& name : settings.required_fields) {
     *(IsFieldSuspended(settings, record, index++) ? report.add_suspended_fields()

@@ -15,6 +15,8 @@ model::LabelRun ReadLabelRun(const wire::LabelRun& message);
 wire::LabelRun MakeLabelRunMessage(model::LabelRun run);
 model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message);
 wire::FeedUsage MakeFeedUsageMessage(const model::FeedUsage& usage);
+model::LabelWeights GetLabelWeights(const wire::Record& record);
+void SetLabelWeights(wire::Record& record, model::LabelWeights weights);
 
 // In these functions, `settings` must be those of the cluster that has committed `record`.
 model::LabelRunLimits GetRunLimits(const model::GuardSettings& settings,

@@ -18,7 +18,8 @@ struct AttemptPlan {
   // The attempt that planned the passes. Each later cut of their executions has a new `id`.
   wire::AttemptId first_id;
   wire::Record base;
-  std::span<LoggedBatch> batches;      // They must outlive the attempt, which sets their results.
+  std::span<LoggedBatch> batches;  // They must outlive the attempt, which sets their results.
+  model::LabelWeights label_weights = model::kFullLabelWeights;
   runtime::ServerSet view;             // It covers every partition.
   runtime::ServerSet lagging_servers;  // Those of `view` that have not confirmed the base.
   runtime::ServerSet scorers;          // The servers that the gateways prefer.

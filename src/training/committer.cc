@@ -47,6 +47,7 @@ wire::Record Committer::MakeNextRecord() {
   record.set_version(head().version() + 1);
   record.set_previous_record_hash(replication::HashRecord(head()));
   record.clear_segments();
+  record.clear_label_weights();
   record.clear_admin_state();
   record.clear_omitted_batches();
   parts_.checkpoints.FillRecord(record);

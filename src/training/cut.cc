@@ -27,6 +27,8 @@ void Cut::AddExecution(const PassPlan& slices, const wire::PassReport& report, b
   model::StepTotals& totals = summary.totals;
   totals.row_count += report.totals().row_count();
   totals.output_bias_gradient += report.totals().output_bias_gradient();
+  totals.label_errors[0] += report.totals().negative_error();
+  totals.label_errors[1] += report.totals().positive_error();
   totals.row_weights += {report.totals().lower_row_weight(), report.totals().upper_row_weight()};
   std::ranges::transform(totals.active_counts, report.totals().active_counts(),
                          totals.active_counts.begin(), std::plus());

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/bytes.h"
 #include "runtime/guards.h"
 
 namespace neurocut::training {
@@ -11,11 +10,6 @@ namespace {
 
 model::LabelRowCounts GetRowCounts(const LoggedBatch& batch) {
   return {batch.label_runs.negative_row_count(), batch.label_runs.positive_row_count()};
-}
-
-bool AddFeedBatch(const model::FeedLimit& limit, const LoggedBatch& batch,
-                  model::FeedUsage& usage) {
-  return usage.AddBatch(limit, HashBytes(batch.header.producer_id()), GetRowCounts(batch));
 }
 
 }  // namespace
@@ -50,13 +44,17 @@ model::LabelRun ExtendLabelRun(model::LabelRun run, std::span<const LoggedBatch>
   return run;
 }
 
-model::FeedUsage ExtendFeedUsage(const model::FeedLimit& limit, model::FeedUsage usage,
-                                 std::span<const LoggedBatch> batches) {
-  for (const LoggedBatch& batch : batches) {
-    // A batch that is exempt from the limit may exceed it.
-    if (batch.rejection.empty()) AddFeedBatch(limit, batch, usage);
+bool LabelRunAdmission::IsNeverAdmitted(const LoggedBatch& batch) const {
+  const model::FeedUsage usage{.excess_error = -static_cast<double>(model::kMaxFeedCreditRows)};
+  return !LabelRunAdmission(limits_, {}, feed_limit_, usage).CheckBatch(batch).ok();
+}
+
+void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
+  run_ = ExtendLabelRun(run_, {&batch, 1});
+  const model::LabelRowCounts row_counts = GetRowCounts(batch);
+  if (model::IsExcessiveFeed(row_counts, feed_limit_.label, 0)) {
+    available_feed_rows_ -= std::min(available_feed_rows_, row_counts[feed_limit_.label]);
   }
-  return usage;
 }
 
 Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
@@ -82,18 +80,19 @@ Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
 }
 
 Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
-  if (model::FeedUsage usage = feed_usage_; AddFeedBatch(feed_limit_, batch, usage))
+  const model::LabelRowCounts row_counts = GetRowCounts(batch);
+  if (feed_limit_.burst_rows == 0 ||
+      !model::IsExcessiveFeed(row_counts, feed_limit_.label, available_feed_rows_)) {
     return OkStatus();
+  }
   return MakeError(
       StatusCode::kAlreadyExists,
       "this batch has {2} {0} rows with too few {1} ones, which would bias every score; nothing "
-      "was applied. The cluster takes up to {3} such rows at once, and one more for every {4} {1} "
-      "rows that it learns; now it takes {5}. Send both labels in each batch, or resend at most "
-      "{3} rows after more {1} ones, or change the limit with `neurocut guards set "
-      "--feed-burst-rows N --feed-interval-rows N` (admin action set_run_limits)",
+      "was applied. The cluster takes about {3} such rows beyond those that its scores predict; "
+      "now it takes {4}. Send both labels in each batch, or resend after more {1} rows, or change "
+      "the limit with `neurocut guards set --feed-burst-rows N` (admin action set_run_limits)",
       model::kLabelNames[feed_limit_.label], model::kLabelNames[!feed_limit_.label],
-      GetRowCounts(batch)[feed_limit_.label], feed_limit_.burst_rows, feed_limit_.interval_rows,
-      feed_usage_.CountAvailableRows(feed_limit_));
+      row_counts[feed_limit_.label], feed_limit_.burst_rows, available_feed_rows_);
 }
 
 }  // namespace neurocut::training

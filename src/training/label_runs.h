@@ -1,4 +1,4 @@
-// Enforcement of the limits on runs of one label, and of the feed limit. See docs/guards.md.
+// The refusal of long runs and of feeds of one label. See docs/guards.md.
 //
 // The batches of a step count in the order in which the coordinator took them. Each record holds
 // the resulting run and feed usage, so nothing is rebuilt after a takeover or a restart.
@@ -23,10 +23,6 @@ wire::LabelRunSummary SummarizeLabels(std::string_view labels);
 // Returns the run after a step that follows `run`. Rejected batches do not count.
 model::LabelRun ExtendLabelRun(model::LabelRun run, std::span<const LoggedBatch> batches);
 
-// Returns the usage after a step that follows `usage`. Rejected batches do not count.
-model::FeedUsage ExtendFeedUsage(const model::FeedLimit& limit, model::FeedUsage usage,
-                                 std::span<const LoggedBatch> batches);
-
 // Decides which batches may join one step. A copy continues independently. Not thread-safe.
 class LabelRunAdmission {
  public:
@@ -34,18 +30,16 @@ class LabelRunAdmission {
   // `run` and `feed_usage` are those of the version which the step follows.
   LabelRunAdmission(model::LabelRunLimits limits, model::LabelRun run,
                     model::FeedLimit feed_limit = {}, model::FeedUsage feed_usage = {})
-      : limits_(limits), run_(run), feed_limit_(feed_limit), feed_usage_(feed_usage) {}
+      : limits_(limits),
+        run_(run),
+        feed_limit_(feed_limit),
+        available_feed_rows_(feed_usage.CountAvailableRows(feed_limit)) {}
 
   // Fails with a message for the client if `batch` would exceed a limit.
   Status CheckBatch(const LoggedBatch& batch) const;
   // Whether CheckBatch fails after any other batches too.
-  bool IsNeverAdmitted(const LoggedBatch& batch) const {
-    return !LabelRunAdmission(limits_, {}, feed_limit_).CheckBatch(batch).ok();
-  }
-  void AddBatch(const LoggedBatch& batch) {
-    run_ = ExtendLabelRun(run_, {&batch, 1});
-    feed_usage_ = ExtendFeedUsage(feed_limit_, feed_usage_, {&batch, 1});
-  }
+  bool IsNeverAdmitted(const LoggedBatch& batch) const;
+  void AddBatch(const LoggedBatch& batch);
 
  private:
   Status CheckFeedLimit(const LoggedBatch& batch) const;
@@ -53,7 +47,7 @@ class LabelRunAdmission {
   model::LabelRunLimits limits_{};
   model::LabelRun run_;
   model::FeedLimit feed_limit_;
-  model::FeedUsage feed_usage_;
+  uint64_t available_feed_rows_ = 0;
 };
 
 }  // namespace neurocut::training

@@ -13,6 +13,7 @@ bool OpenStep::IsLarge() const {
 void OpenStep::TakeBatches(uint64_t max_size) {
   NEUROCUT_CHECK(empty());
   batches_ = queue_.TakeBatches(max_size);
+  label_weights_ = model::kFullLabelWeights;
 }
 
 void OpenStep::AnswerBatches() {

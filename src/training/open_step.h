@@ -25,6 +25,9 @@ class OpenStep {
   // Of the last step, also an empty one. kDistantPast if that was withdrawn.
   TimePoint start_time() const { return start_time_; }
   void set_start_time(TimePoint time) { start_time_ = time; }
+  // Full weights, until an attempt shows that the step would exceed the feed limit.
+  model::LabelWeights label_weights() const { return label_weights_; }
+  void set_label_weights(model::LabelWeights weights) { label_weights_ = weights; }
   // Whether the step cannot be split, or would be split without knowing which batch is the large
   // one. One with a rejected batch may take several attempts. Requires an attempt.
   bool IsLarge() const;
@@ -51,6 +54,7 @@ class OpenStep {
   AttemptRunner& attempts_;
   SegmentRenewer renewer_;
   std::vector<LoggedBatch> batches_;
+  model::LabelWeights label_weights_ = model::kFullLabelWeights;
   TimePoint start_time_ = kDistantPast;
 };
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "dataflow/work_limit.h"
+#include "runtime/guards.h"
 #include "runtime/record_parameters.h"
 
 namespace neurocut::training {
@@ -142,6 +143,7 @@ wire::Envelope PassPhase::MakeRequest() const {
   *request.mutable_attempt() = plan_.first_id;
   *request.mutable_base()->mutable_state() = plan_.base.state();
   runtime::SetGlobalParameters(*request.mutable_base(), runtime::GetGlobalParameters(plan_.base));
+  runtime::SetLabelWeights(*request.mutable_base(), plan_.label_weights);
   request.mutable_base()->set_view(plan_.view.bytes());
   request.mutable_base()->set_arithmetic_version(plan_.base.arithmetic_version());
   const bool replays_first_arithmetic =

@@ -1,5 +1,7 @@
 #include "training/replay_mode.h"
 
+#include "runtime/guards.h"
+
 namespace neurocut::training {
 
 TimePoint ReplayMode::Advance() {
@@ -10,6 +12,7 @@ TimePoint ReplayMode::Advance() {
     if (attempts.IsHistoryFull()) return kDistantFuture;
     attempts.StartAttempt({.base = parts_.recovery.position(),
                            .batches = step->batches,
+                           .label_weights = runtime::GetLabelWeights(step->record),
                            .is_replay = true,
                            .held_versions = parts_.recovery.held_versions()});
     return parts_.environment.GetTime();

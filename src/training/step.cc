@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "runtime/guards.h"
 #include "runtime/record_parameters.h"
@@ -33,6 +34,14 @@ void AddSegmentReferences(std::span<const LoggedBatch> batches, wire::Record& re
 }
 
 }  // namespace
+
+model::StepLabels StepSummary::SumLabels() const {
+  uint64_t positive_count = 0;
+  for (const wire::LabelCounts& counts : std::views::values(producers)) {
+    positive_count += counts.positive_count();
+  }
+  return {{totals.row_count - positive_count, positive_count}, totals.label_errors};
+}
 
 std::vector<runtime::SegmentKey> ListSegments(std::span<const LoggedBatch> batches) {
   std::vector<runtime::SegmentKey> keys;
@@ -90,9 +99,9 @@ Status FillRecord(const model::ModelSettings& settings, const wire::Record& base
   record.set_applied_rows(base.applied_rows() + result.summary.totals.row_count);
   *record.mutable_label_run() = runtime::MakeLabelRunMessage(
       ExtendLabelRun(runtime::ReadLabelRun(base.label_run()), batches));
-  const model::FeedUsage feed_usage =
-      ExtendFeedUsage(runtime::GetFeedLimit(settings.guards, base),
-                      runtime::ReadFeedUsage(base.feed_usage()), batches);
+  model::FeedUsage feed_usage = runtime::ReadFeedUsage(base.feed_usage());
+  feed_usage.AddStep(runtime::GetFeedLimit(settings.guards, base), result.summary.SumLabels(),
+                     runtime::GetLabelWeights(record));
   record.clear_feed_usage();
   if (feed_usage != model::FeedUsage()) {
     *record.mutable_feed_usage() = runtime::MakeFeedUsageMessage(feed_usage);

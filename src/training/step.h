@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "model/feed_limit.h"
 #include "model/global_parameters.h"
 #include "runtime/identifiers.h"
 #include "wire/submissions.pb.h"
@@ -41,6 +42,8 @@ struct StepSummary {
   uint64_t visit_count = 0;
   double log_loss_sum = 0;
   LabelCountsByProducer producers;
+
+  model::StepLabels SumLabels() const;
 };
 
 struct AttemptResult {
@@ -58,8 +61,9 @@ std::vector<runtime::SegmentKey> ListSegments(std::span<const LoggedBatch> batch
 wire::Record MakeFirstRecord(const model::ModelSettings& settings,
                              model::Digest partition_digest_sum);
 
-// Fills in the segments, parameters, digest, row count and label run of `record`, which follows
-// `base`. Fails if the servers' digests do not add up to that of `base`.
+// Fills in the segments, parameters, digest, row count and guards' state of `record`, which follows
+// `base` and has the step's label_weights. Fails if the servers' digests do not add up to that of
+// `base`.
 Status FillRecord(const model::ModelSettings& settings, const wire::Record& base,
                   std::span<const LoggedBatch> batches, const AttemptResult& result,
                   wire::Record& record);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/open_segments.h"
+#include "runtime/guards.h"
 
 namespace neurocut::training {
 namespace {
@@ -83,15 +84,34 @@ TimePoint StepMode::AdvanceOpenStep() {
   const TimePoint now = parts_.environment.GetTime();
   if (!attempts.has_attempt()) {
     NEUROCUT_CHECK(parts_.admin.FindReadyRollback() == nullptr);
-    attempts.StartAttempt({.base = parts_.committer.head(), .batches = parts_.step.batches()});
+    attempts.StartAttempt({.base = parts_.committer.head(),
+                           .batches = parts_.step.batches(),
+                           .label_weights = parts_.step.label_weights()});
     confirmation_deadline_.reset();
     return now;
   }
   if (attempts.attempt().phase() == Phase::kPassesComplete) {
-    attempts.StartPreparing();
+    FinishPasses();
     return now;
   }
   return attempts.attempt().phase() == Phase::kPrepared ? CommitStepIfStored() : KeepVersionFresh();
+}
+
+// Only the passes tell the errors, and so the weights that the feed limit allows. The errors do not
+// depend on the weights, so the second attempt is within the limit.
+void StepMode::FinishPasses() {
+  const model::GuardSettings& guards = parts_.settings.guards;
+  const wire::Record& head = parts_.committer.head();
+  if (const model::FeedLimit limit = runtime::GetFeedLimit(guards, head); limit.burst_rows != 0) {
+    const model::LabelWeights weights =
+        runtime::ReadFeedUsage(head.feed_usage())
+            .ChooseWeights(limit, parts_.attempts.attempt().passes().MakeCut().summary.SumLabels());
+    if (weights[limit.label] < parts_.step.label_weights()[limit.label]) {
+      parts_.step.set_label_weights(weights);
+      return parts_.attempts.DiscardAttempt();
+    }
+  }
+  parts_.attempts.StartPreparing();
 }
 
 // Commits an empty step during a long attempt, but only while that makes progress, or while
@@ -141,6 +161,7 @@ void StepMode::CommitStep() {
   const AttemptDriver& attempt = parts_.attempts.attempt();
   const std::span<const LoggedBatch> batches = parts_.step.batches();
   wire::Record record = parts_.committer.MakeAttemptRecord(attempt);
+  runtime::SetLabelWeights(record, attempt.plan().label_weights);
   const Status status =
       FillRecord(parts_.settings, parts_.committer.head(), batches, attempt.result(), record);
   if (!status.ok()) return parts_.environment.Halt(status);

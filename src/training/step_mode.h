@@ -43,6 +43,7 @@ class StepMode {
   // Opens a step or commits an empty one, once that is due.
   TimePoint StartStepIfDue();
   TimePoint AdvanceOpenStep();
+  void FinishPasses();
   TimePoint KeepVersionFresh();
   TimePoint CommitStepIfStored();
   void CommitStep();

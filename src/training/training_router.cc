@@ -6,6 +6,7 @@
 
 #include "dataflow/work_estimator.h"
 #include "dataflow/work_limit.h"
+#include "runtime/guards.h"
 #include "runtime/identifiers.h"
 #include "runtime/record_parameters.h"
 
@@ -43,6 +44,8 @@ void SetTotals(const model::StepTotals& totals, wire::PassReport::Totals& messag
   message.mutable_active_counts()->Assign(totals.active_counts.begin(), totals.active_counts.end());
   message.set_lower_row_weight(totals.row_weights.lower);
   message.set_upper_row_weight(totals.row_weights.upper);
+  message.set_negative_error(totals.label_errors[0]);
+  message.set_positive_error(totals.label_errors[1]);
 }
 
 wire::PassReport MakeFailureReport(const dataflow::PassFailure& failure) {
@@ -142,6 +145,7 @@ Status TrainingRouter::StartPass(Job& job) {
   dataflow::PassInput input{
       .parameters = runtime::GetGlobalParameters(base_),
       .work_budget = dataflow::GetWorkBudget(tuning, tuning.steps.training_pass_size)};
+  input.label_weights = runtime::GetLabelWeights(base_);
   input.is_replay = is_replay_;
   if (is_replay_) input.arithmetic_version = base_.arithmetic_version();
   if (base_.has_rates()) input.output_bias_rate = base_.rates().output_bias_rate();

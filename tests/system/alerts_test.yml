@@ -232,6 +232,19 @@ tests:
           - {labels: '{alertname="NeurocutLabelRunExceeded", label="negative"}', value: 1}
           - {labels: '{alertname="NeurocutRequiredFieldSuspended"}', value: 1}
 
+  - name: the feed limit alerts while it takes weight, and not after a rollback
+    interval: 1m
+    input_series:
+      - series: 'neurocut_feed_discounted_rows{job="neurocut"}'
+        values: 5x10 500x20 5x20
+    promql_expr_test:
+      - expr: max by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="NeurocutFeedLimitReached"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 35m
+
   - name: abandoned scores alert, and abandoned probes, which need no token, do not
     interval: 1m
     input_series:

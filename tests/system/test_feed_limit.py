@@ -1,13 +1,14 @@
 """The limit on feeds of one label, on real clusters."""
 
+import csv
 import json
 import random
 import re
 import tomllib
 
 import pytest
-from harness.processes import run_neurocut
-from harness.workload import PAYMENT_MODEL, make_batch, make_transactions
+from harness.processes import run_neurocut, wait_until
+from harness.workload import LIGHT_MODEL, PAYMENT_MODEL, PROBE_ROWS, make_batch, make_transactions
 
 
 def write_rows(path, rows):
@@ -71,11 +72,8 @@ def test_runs_within_the_limits_do_not_multiply_false_declines(
     assert count_false_declines() <= max_decline_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="both feeds are exempt from the token bucket"
-)
 @pytest.mark.parametrize(("positive_count", "negative_count"), [(90, 10), (5, 0)])
-def test_feeds_that_the_bucket_exempts_do_not_multiply_false_declines(
+def test_diluted_feeds_and_new_producer_ids_do_not_multiply_false_declines(
     trained_cluster, positive_count, negative_count
 ):
     gateway = trained_cluster.get_gateway()
@@ -93,8 +91,23 @@ def test_feeds_that_the_bucket_exempts_do_not_multiply_false_declines(
             rows = [next(transactions[label]) for label in labels]
             batch = {"producer_id": producer_id, "sequence": index, "transactions": rows}
             gateway.send_until_decided("/v1/train", batch | {"labels": labels})
-    if (decline_count := count_false_declines()) > max_decline_count:
-        pytest.fail(f"{decline_count} false declines; expected at most {max_decline_count}")
+    assert count_false_declines() <= max_decline_count
+    assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] > 800
+
+
+def test_attack_wave_in_a_mixed_stream_is_learned_without_a_refusal(trained_cluster):
+    gateway = trained_cluster.get_gateway()
+    assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] == 0
+    rows = make_labelled_rows(3, 2100)
+    for row in rows[::3]:
+        row.update(terminal="compromised", fraud=1)
+    for sequence in range(20):
+        batch_rows = rows[100 * sequence : 100 * (sequence + 1)]
+        labels = [row.pop("fraud") for row in batch_rows]
+        batch = {"producer_id": "live", "sequence": sequence, "transactions": batch_rows}
+        gateway.train_batch(batch | {"labels": labels})
+    attacks = [row for row in rows[2000:] if row["terminal"] == "compromised"]
+    assert min(gateway.score_rows(select_transactions(attacks, 1))["scores"]) > 0.5
 
 
 def test_train_refuses_a_short_file_of_chargebacks_and_takes_an_attack_wave(
@@ -109,44 +122,93 @@ def test_train_refuses_a_short_file_of_chargebacks_and_takes_an_attack_wave(
 
     for row in rows[1000:1120]:
         row["fraud"] = 1
-    trained_cluster.run_client(
+    result = trained_cluster.run_client(
         "train", write_rows(tmp_path / "wave.jsonl", rows), batch_rows=50, **options
     )
+    assert "the feed limit took the weight of" in result.stderr
     assert trained_cluster.get_gateway().get_model_state()[1] == 28_000
 
 
-def test_feed_limit_survives_restart_and_rollback_and_is_exported(start_cluster, tmp_path):
-    model_path = tmp_path / "model.toml"
-    model_path.write_text(
-        PAYMENT_MODEL + "[guards]\nfeed_burst_rows = 20\nfeed_interval_rows = 5\n"
-    )
-    cluster = start_cluster(model=model_path, servers=1)
+@pytest.fixture
+def guarded_model(tmp_path):
+    path = tmp_path / "model.toml"
+    path.write_text(PAYMENT_MODEL + "[guards]\nfeed_burst_rows = 2\nfeed_interval_rows = 1000\n")
+    return path
+
+
+def test_weighted_steps_are_replayed_after_a_restart_and_from_an_archive(
+    start_cluster, guarded_model, tmp_path
+):
+    cluster = start_cluster(model=guarded_model, servers=2)
+    cluster.run_client("archive", tmp_path / "archive")
+    gateway = cluster.get_gateway()
+    for sequence, positive_count in enumerate([1, 1, 60, 60, 1]):
+        labels = [1] * positive_count + [0] * (100 - positive_count)
+        gateway.train_batch(make_batch(sequence, 100) | {"labels": labels})
+    assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] > 50
+    expected_state, expected_reply = gateway.get_model_state(), gateway.score_rows(PROBE_ROWS)
+    cluster.kill_all_processes()
+    cluster.start()
+    assert cluster.get_gateway().get_model_state() == expected_state
+    assert cluster.get_gateway().score_rows(PROBE_ROWS)["scores"] == expected_reply["scores"]
+
+    cluster.run_client("archive", tmp_path / "archive")
+    path = write_rows(tmp_path / "rows.jsonl", PROBE_ROWS)
+    output = run_neurocut(
+        "score", path, archive=tmp_path / "archive", at_version=expected_reply["version"]
+    ).stdout
+    scores = [float(row["score"]) for row in csv.DictReader(output.splitlines())]
+    assert scores == pytest.approx(expected_reply["scores"], rel=1e-6)
+
+
+def test_verify_computes_the_same_weights_as_the_cluster(start_cluster, tmp_path):
+    # So small a bucket overflows by chance.
+    guards = "[guards]\nfeed_burst_rows = 1\nfeed_interval_rows = 1000\n"
+    (tmp_path / "model.toml").write_text(LIGHT_MODEL + guards)
+    cluster = start_cluster(model=tmp_path / "model.toml", servers=2)
+
+    def has_discounted_rows_after_bench():
+        cluster.run_bench(duration=1, train_rate=5000)
+        return cluster.get_gateway().fetch_json("/v1/guards")["feed_discounted_rows"] > 0
+
+    wait_until(has_discounted_rows_after_bench, "a step gets a lower weight")
+    cluster.verify_histories()
+
+
+def test_feed_limit_survives_restart_and_rollback_and_is_exported(
+    start_cluster, guarded_model, tmp_path
+):
+    cluster = start_cluster(model=guarded_model, servers=1)
 
     def send_batch(sequence, label, row_count):
         batch = make_batch(sequence, row_count, f"feed-{label}") | {"labels": [label] * row_count}
         return cluster.get_gateway().send_until_decided("/v1/train", batch)
 
-    def get_available_rows():
-        return cluster.get_gateway().fetch_json("/v1/guards")["feed_available_rows"]
+    def get_feed_usage():
+        guards = cluster.get_gateway().fetch_json("/v1/guards")
+        return guards["feed_available_rows"], guards["feed_discounted_rows"]
 
-    assert send_batch(0, 1, 20).status_code == 200
-    assert send_batch(0, 0, 15).status_code == 200
+    assert get_feed_usage() == (2, 0)
+    assert send_batch(0, 1, 7).status_code == 200
+    expected_usage = get_feed_usage()
+    assert expected_usage[0] == 0 < expected_usage[1]
+    assert "the feed limit is reached" in cluster.run_client("status").stdout
     version = re.search(r"version (\d+)", cluster.run_client("snapshot", "create").stdout)[1]
     cluster.kill_all_processes()
     cluster.start()
     response = send_batch(1, 1, 10)
     assert (response.status_code, response.body["error"]["code"]) == (409, "label_run_exceeded")
-    assert "now it takes 3" in response.body["error"]["message"]
-    assert send_batch(1, 0, 35).status_code == 200
+    assert "now it takes 0" in response.body["error"]["message"]
+    assert send_batch(0, 0, 35).status_code == 200
     assert send_batch(1, 1, 10).status_code == 200
-    assert get_available_rows() == 0
+    assert get_feed_usage() != expected_usage
     cluster.run_client("rollback", to_version=version)
-    assert get_available_rows() == 3
+    assert get_feed_usage() == expected_usage
 
     error = cluster.run_client("guards", "set", feed_interval_rows=0, check=False).stderr
     assert "feed_interval_rows is 0" in error
     output = cluster.run_client("guards", "set", feed_burst_rows=30, feed_interval_rows=9).stdout
-    assert "30 (in the model: 20), and one more for every 9 negative rows" in output
+    assert "30 (in the model: 2), and one more for every 9 negative rows" in output
     cluster.run_client("export", tmp_path / "export")
     guards = tomllib.loads((tmp_path / "export/model.toml").read_text())["guards"]
     assert guards == {"feed_label": 1, "feed_burst_rows": 30, "feed_interval_rows": 9}

@@ -1,4 +1,4 @@
-// The feed limit, as the admission of batches enforces it.
+// The feed limit: the weights of steps, and the refusal of single-label batches.
 #include "model/feed_limit.h"
 
 #include <gmock/gmock.h>
@@ -9,103 +9,110 @@
 namespace neurocut::training {
 namespace {
 
-// As drafted from a file with 0.1% positives, for which the bucket refills most slowly.
-constexpr model::FeedLimit kLimit = {.label = true, .burst_rows = 20, .interval_rows = 333};
+// As drafted from a file with 1% positives.
+constexpr model::FeedLimit kLimit = {.label = true, .burst_rows = 8, .interval_rows = 400};
 
-LoggedBatch MakeBatch(const std::string& producer_id, size_t negative_count,
-                      size_t positive_count) {
-  LoggedBatch batch{.label_runs =
-                        SummarizeLabels(std::string(negative_count, 0).append(positive_count, 1))};
-  batch.header.set_producer_id(producer_id);
-  return batch;
-}
-
-class FeedLimitTest : public testing::Test {
+// A model with one parameter, which gives every row the same score.
+class FeedWeightTest : public testing::Test {
  protected:
-  bool AdmitBatch(const LoggedBatch& batch) {
-    if (!admission_.CheckBatch(batch).ok()) return false;
-    admission_.AddBatch(batch);
-    return true;
+  FeedWeightTest() { SendEvents(100'000, 0.01, 200); }
+
+  // Returns the weighted error of the positive rows.
+  double ApplyStep(uint64_t negative_count, uint64_t positive_count) {
+    const double negative_error = GetScore() * static_cast<double>(negative_count);
+    const double positive_error = (1 - GetScore()) * static_cast<double>(positive_count);
+    const model::StepLabels step{{negative_count, positive_count},
+                                 {model::ToFixed(negative_error), model::ToFixed(positive_error)}};
+    const model::LabelWeights weights = usage_.ChooseWeights(kLimit, step);
+    EXPECT_EQ(weights[0], 1);
+    EXPECT_TRUE(weights[1] >= 0 && weights[1] <= 1) << weights[1];
+    usage_.AddStep(kLimit, step, weights);
+    logit_ += 0.01 * (weights[1] * positive_error - negative_error);
+    return weights[1] * positive_error;
   }
 
-  // Returns the number of refused batches.
-  int SendEvents(uint64_t row_count, double positive_share, uint64_t batch_rows,
-                 uint64_t producer_count) {
-    int refusal_count = 0;
-    for (uint64_t row = 0; row < row_count; row += batch_rows) {
-      size_t positive_count = 0;
-      for (uint64_t index = 0; index < batch_rows; ++index)
+  // Returns the highest score after any step.
+  double SendEvents(uint64_t row_count, double positive_share, uint64_t step_rows) {
+    double max_score = 0;
+    for (uint64_t row = 0; row < row_count; row += step_rows) {
+      uint64_t positive_count = 0;
+      for (uint64_t index = 0; index < step_rows; ++index) {
         positive_count += random_.DrawBool(positive_share);
-      refusal_count += !AdmitBatch(MakeBatch(std::to_string(random_.DrawBelow(producer_count)),
-                                             batch_rows - positive_count, positive_count));
+      }
+      ApplyStep(step_rows - positive_count, positive_count);
+      max_score = std::max(max_score, GetScore());
     }
-    return refusal_count;
+    return max_score;
   }
+
+  double GetScore() const { return model::ComputeScore(static_cast<float>(logit_)); }
 
   Random random_{1};
-  LabelRunAdmission admission_{{}, {}, kLimit};
+  double logit_ = -4.6;
+  model::FeedUsage usage_;
 };
 
-TEST_F(FeedLimitTest, MixedStreamsWithWavesAndBurstsAreNeverRefused) {
-  for (const uint64_t batch_rows : {1, 3, 10, 100}) {
-    for (const uint64_t producer_count : {1, 5}) {
-      SCOPED_TRACE(fmt::format("batch_rows {}, producer_count {}", batch_rows, producer_count));
-      for (const double positive_share : {0.001, 0.04}) {
-        EXPECT_EQ(SendEvents(20'000, positive_share, batch_rows, producer_count), 0);
-      }
-      EXPECT_EQ(SendEvents(5000, 0.3, batch_rows, producer_count), 0);
-      EXPECT_EQ(SendEvents(10'000, 0.01, batch_rows, producer_count), 0);
-      if (batch_rows <= 20) {
-        EXPECT_EQ(SendEvents(20, 1, batch_rows, producer_count), 0);
-      }
-    }
-  }
-  EXPECT_EQ(SendEvents(5000, 0.8, 100, 1), 0);
-}
-
-TEST_F(FeedLimitTest, FeedBesideLiveTrafficGetsItsRateAndNoMore) {
-  for (const uint64_t batch_rows : {1, 10, 20}) {
-    admission_ = LabelRunAdmission({}, {}, kLimit);
-    uint64_t negative_count = 0;
-    uint64_t positive_count = 0;
-    while (negative_count < 100 * kLimit.interval_rows) {
-      if (AdmitBatch(MakeBatch("chargebacks", 0, batch_rows))) positive_count += batch_rows;
-      ASSERT_LT(positive_count,
-                model::kMinFeedRunRows + kLimit.burst_rows + negative_count / kLimit.interval_rows);
-      const uint64_t row_count = 1 + random_.DrawBelow(50);
-      ASSERT_TRUE(AdmitBatch(MakeBatch("settled", row_count, 0)));
-      negative_count += row_count;
-    }
-    EXPECT_GE(positive_count, 100) << batch_rows;
+TEST_F(FeedWeightTest, StationaryStreamKeepsNearlyAllOfItsWeight) {
+  for (const uint64_t step_rows : {1, 10, 1000, 10'000}) {
+    usage_.discounted_rows = 0;
+    SendEvents(500'000, 0.01, step_rows);
+    EXPECT_LT(usage_.discounted_rows, 50) << "of about 5,000, with step_rows " << step_rows;
   }
 }
 
-TEST_F(FeedLimitTest, NeitherOneNegativeRowNorANewProducerIdAvoidsTheLimit) {
-  EXPECT_TRUE(admission_.IsNeverAdmitted(MakeBatch("feed", 1, 99)));
-  EXPECT_TRUE(AdmitBatch(MakeBatch("first", 0, 20)));
-  EXPECT_TRUE(AdmitBatch(MakeBatch("first", 1, 0)));
-  const LoggedBatch batch = MakeBatch("second", 0, 10);
-  EXPECT_THAT(GetMessage(admission_.CheckBatch(batch)), testing::HasSubstr("now it takes 0"));
-  EXPECT_FALSE(admission_.IsNeverAdmitted(batch));
+TEST_F(FeedWeightTest, BacklogCannotDoubleTheScoreInStepsOfAnySize) {
+  for (const double positive_share : {0.1, 0.5, 0.9, 1.0}) {
+    for (const uint64_t step_rows : {1, 7, 100, 1000}) {
+      const auto row_count = static_cast<uint64_t>(1000 / positive_share);
+      EXPECT_LT(SendEvents(row_count, positive_share, step_rows), 0.02)
+          << "positive_share " << positive_share << ", step_rows " << step_rows;
+      SendEvents(200'000, 0.01, 200);
+    }
+  }
 }
 
-TEST_F(FeedLimitTest, BatchesOfStreamsAndFilesAreCountedButNotRefused) {
-  LoggedBatch stream_batch = MakeBatch("stream", 0, 100);
+TEST_F(FeedWeightTest, ScoresFollowALastingRise) {
+  SendEvents(200'000, 0.1, 200);
+  EXPECT_NEAR(GetScore(), 0.1, 0.02);
+}
+
+TEST_F(FeedWeightTest, LateBatchRestoresTheScoresThatItsNegativeRowsLowered) {
+  for (int index = 0; index < 50; ++index) ApplyStep(100, 0);
+  EXPECT_GT(ApplyStep(0, 50), 45);
+  EXPECT_LT(ApplyStep(0, 50), kLimit.burst_rows);
+}
+
+TEST_F(FeedWeightTest, CreditIsBoundedAndDoesNotLast) {
+  for (int index = 0; index < 1000; ++index) ApplyStep(100, 0);
+  EXPECT_EQ(usage_.CountAvailableRows(kLimit), kLimit.burst_rows + model::kMaxFeedCreditRows);
+  SendEvents(100'000, 0.01, 200);
+  EXPECT_LT(usage_.CountAvailableRows(kLimit), 2 * kLimit.burst_rows);
+}
+
+LoggedBatch MakeBatch(size_t negative_count, size_t positive_count) {
+  return {.label_runs = SummarizeLabels(std::string(negative_count, 0).append(positive_count, 1))};
+}
+
+TEST(FeedRefusalTest, MixedAndShortBatchesAndThoseOfStreamsAndFilesAreNeverRefused) {
+  const LabelRunAdmission admission({}, {}, kLimit, {.excess_error = 8});
+  LoggedBatch stream_batch = MakeBatch(0, 100);
   stream_batch.header.set_last_sequence(99);
-  LoggedBatch file_batch = MakeBatch("file", 0, 100);
+  LoggedBatch file_batch = MakeBatch(0, 100);
   file_batch.header.mutable_file_rows();
-  for (const LoggedBatch& batch : {stream_batch, file_batch}) {
-    EXPECT_TRUE(AdmitBatch(batch));
-    EXPECT_FALSE(AdmitBatch(MakeBatch("feed", 0, 10)));
-    EXPECT_TRUE(AdmitBatch(MakeBatch("settled", 10 * kLimit.interval_rows, 0)));
-    EXPECT_EQ(admission_.CheckBatch(MakeBatch("feed", 0, 10)), OkStatus());
+  for (const LoggedBatch& batch : {MakeBatch(10, 90), MakeBatch(0, 7), stream_batch, file_batch}) {
+    EXPECT_EQ(admission.CheckBatch(batch), OkStatus());
   }
 }
 
-TEST_F(FeedLimitTest, BatchOverTheWorkLimitDoesNotRefillTheBucket) {
-  LoggedBatch batch = MakeBatch("settled", 100, 0);
-  batch.rejection = "x";
-  EXPECT_EQ(ExtendFeedUsage(kLimit, {.deficit_rows = 500}, {&batch, 1}).deficit_rows, 500);
+TEST(FeedRefusalTest, SingleLabelBatchThatMayLoseHalfOfItsWeightIsRefused) {
+  LabelRunAdmission admission({}, {}, kLimit);
+  EXPECT_EQ(admission.CheckBatch(MakeBatch(0, 16)), OkStatus());
+  EXPECT_FALSE(admission.CheckBatch(MakeBatch(1, 19)).ok());
+  admission.AddBatch(MakeBatch(0, 10));
+  EXPECT_THAT(GetMessage(admission.CheckBatch(MakeBatch(0, 10))),
+              testing::HasSubstr("now it takes 0"));
+  EXPECT_FALSE(admission.IsNeverAdmitted(MakeBatch(0, 100)));
+  EXPECT_TRUE(admission.IsNeverAdmitted(MakeBatch(4, 400)));
 }
 
 }  // namespace

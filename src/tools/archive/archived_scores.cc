@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "api/json_request_parser.h"
+#include "runtime/guards.h"
 #include "runtime/training_rates.h"
 #include "tools/archive/step_files.h"
 #include "tools/tables/request_rows.h"
@@ -136,6 +137,7 @@ Status ArchivedVersion::ApplyStep(const archive::Step& step, float initial_outpu
       step.record().arithmetic_version() == model::kFirstArithmeticVersion;
   has_used_first_arithmetic_ |= has_first_arithmetic;
   reference_.SetRates(runtime::ReplaceRates(settings(), step.record().rates()));
+  reference_.SetLabelWeights(runtime::GetLabelWeights(step.record()));
   reference_.SetArithmeticVersion(
       step.record().arithmetic_version(),
       has_first_arithmetic ? initial_output_bias_rate : settings().output_bias_rate);

@@ -147,8 +147,9 @@ void AddGuardCommands(CLI::App& app) {
                       "set_run_limits", FormatGuardsReply);
   limits.AddInteger("--max-negative-run", "max_negative_run", "For label 0; 0 lifts the limit");
   limits.AddInteger("--max-positive-run", "max_positive_run", "For label 1; 0 lifts the limit");
-  limits.AddInteger("--feed-burst-rows", "feed_burst_rows",
-                    "Rows that single-label batches may bring at once; 0 lifts the limit");
+  limits.AddInteger(
+      "--feed-burst-rows", "feed_burst_rows",
+      "Unexpected rows of the rarer label that get their full weight; 0 lifts the limit");
   limits.AddInteger("--feed-interval-rows", "feed_interval_rows",
                     "Rows of the other label that allow one more such row");
   AdminCommand(group, "suspend", "Score transactions that lack a required field",

@@ -30,6 +30,10 @@ std::string FormatFeedLimit(const Json& guards) {
                         guards.at("feed_interval_rows").get<uint64_t>(), model::kLabelNames[!label],
                         guards.at("feed_available_rows").get<uint64_t>());
   }
+  if (const uint64_t row_count = guards.at("feed_discounted_rows"); row_count != 0) {
+    text += fmt::format("\nWeight taken from {} rows so far: {} rows", model::kLabelNames[label],
+                        row_count);
+  }
   return text + "\n";
 }
 

@@ -222,9 +222,18 @@ StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription
     }));
   }
   RETURN_IF_ERROR(CheckInputs(spool, options, statements));
+  ASSIGN_OR_RETURN(const uint64_t old_discounted_rows, FetchDiscountedRows(client));
   ASSIGN_OR_RETURN(
       TrainSummary summary,
       Trainer(client, model, options, statements, spool, state.last_rollback_version()).Run());
+  // The rows are applied, so a failure of this request must not fail the run.
+  if (const uint64_t discounted_rows = FetchDiscountedRows(client).value_or(0);
+      discounted_rows > old_discounted_rows) {
+    options.on_note(fmt::format(
+        "The rarer label was far more common than the model predicted, so the feed limit took the "
+        "weight of {} such rows during this run; see `neurocut guards show`",
+        discounted_rows - old_discounted_rows));
+  }
   if (summary.skipped_row_count == summary.row_count &&
       (statements.learned_until || statements.learned_row_count ||
        spool.id_column() != state.declaration().id_column() ||

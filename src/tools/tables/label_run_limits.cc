@@ -17,10 +17,10 @@ constexpr uint64_t kLongestRunMargin = 4;
 // A file is grouped by a label if this share of that label's rows is in runs beyond its limit.
 constexpr double kMinGroupedShare = 0.25;
 // The default of FeedLimit::burst_rows, and its ratio to the longest run of an ungrouped file.
-constexpr uint64_t kFeedBurstRows = 20;
+constexpr uint64_t kFeedBurstRows = 8;
 constexpr uint64_t kFeedBurstMargin = 2;
-// Of the rate that a feed may sustain to its label's rate in the file.
-constexpr uint64_t kFeedRateMargin = 3;
+// The rows of the rarer label that normally come with FeedLimit::interval_rows.
+constexpr uint64_t kRowsPerFeedInterval = 4;
 // journal/input-files.md has the measurements.
 constexpr uint64_t kMinRecoveryRowCount = 3000;
 constexpr uint64_t kRecoveryRowsPerRunRow = 10;
@@ -80,7 +80,7 @@ model::FeedLimit LabelRunProfile::DeriveFeedLimit() const {
   const uint64_t longest_row_count = longest_run_row_counts_[label];
   const uint64_t burst_rows =
       longest_row_count <= DeriveLimits()[label] ? kFeedBurstMargin * longest_row_count : 0;
-  const uint64_t interval_rows = row_counts_[!label] / (kFeedRateMargin * row_counts_[label]);
+  const uint64_t interval_rows = kRowsPerFeedInterval * row_counts_[!label] / row_counts_[label];
   return {.label = label,
           .burst_rows = std::clamp(burst_rows, kFeedBurstRows, model::kMaxFeedLimitRows),
           .interval_rows = std::clamp<uint64_t>(interval_rows, 1, model::kMaxFeedLimitRows)};
@@ -112,9 +112,7 @@ Status CheckFeedLimit(const model::FeedLimit& limit, uint64_t available_rows,
                       const std::vector<bool>& labels, RowDescriber describe_row) {
   const uint64_t positive_count = std::ranges::count(labels, true);
   const model::LabelRowCounts row_counts = {labels.size() - positive_count, positive_count};
-  if (limit.burst_rows == 0 || !model::IsSingleLabel(row_counts, limit.label) ||
-      row_counts[limit.label] < model::kMinFeedRunRows ||
-      row_counts[limit.label] <= available_rows) {
+  if (limit.burst_rows == 0 || !model::IsExcessiveFeed(row_counts, limit.label, available_rows)) {
     return OkStatus();
   }
   return MakeError(
@@ -141,6 +139,12 @@ Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,
   const auto& [run_limits, run, feed_limit, available_rows] = guards;
   RETURN_IF_ERROR(CheckLabelRuns(run_limits, run, labels, describe_row));
   return CheckFeedLimit(feed_limit, available_rows, labels, describe_row);
+}
+
+StatusOr<uint64_t> FetchDiscountedRows(BlockingClient& client) {
+  return ConvertResponse(client.Get("/v1/guards"), [](const nlohmann::json& guards) {
+    return guards.at("feed_discounted_rows").get<uint64_t>();
+  });
 }
 
 }  // namespace neurocut::tools

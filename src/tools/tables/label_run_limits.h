@@ -57,12 +57,15 @@ using RowDescriber = absl::FunctionRef<std::string(size_t index)>;
 // and the remedies.
 Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun preceding_run,
                       const std::vector<bool>& labels, RowDescriber describe_row);
-// Fails with kInvalidArgument if `labels` are a single-label feed of more than `available_rows`.
+// Fails with kInvalidArgument if `labels` are a single-label feed that exceeds `available_rows`.
 // The cluster does not refuse the batches of a file for its feed limit.
 Status CheckFeedLimit(const model::FeedLimit& limit, uint64_t available_rows,
                       const std::vector<bool>& labels, RowDescriber describe_row);
 // Both checks, with the limits and the state that the cluster has now.
 Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,
                       RowDescriber describe_row);
+
+// The weight, in rows, that the cluster's feed limit has taken from learned rows so far.
+StatusOr<uint64_t> FetchDiscountedRows(BlockingClient& client);
 
 }  // namespace neurocut::tools

@@ -77,10 +77,10 @@ TEST(LabelRunLimitsTest, FeedLimitFollowsTheRarerLabelAndItsBurstsButNotAGroup) 
     for (int index = 0; index < appended_row_count; ++index) profile.AddRow(rare_label);
     return profile.DeriveFeedLimit();
   };
-  EXPECT_EQ(derive_limit(true, 0), (model::FeedLimit{true, 20, 100}));
-  EXPECT_EQ(derive_limit(false, 0), (model::FeedLimit{false, 20, 100}));
-  EXPECT_EQ(derive_limit(true, 25), (model::FeedLimit{true, 50, 80}));
-  EXPECT_EQ(derive_limit(true, 400), (model::FeedLimit{true, 20, 20}));
+  EXPECT_EQ(derive_limit(true, 0), (model::FeedLimit{true, 8, 1200}));
+  EXPECT_EQ(derive_limit(false, 0), (model::FeedLimit{false, 8, 1200}));
+  EXPECT_EQ(derive_limit(true, 25), (model::FeedLimit{true, 50, 960}));
+  EXPECT_EQ(derive_limit(true, 400), (model::FeedLimit{true, 8, 240}));
   EXPECT_EQ(LabelRunProfile().DeriveFeedLimit(), model::FeedLimit());
 }
 
