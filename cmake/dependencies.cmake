@@ -20,7 +20,6 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 find_library(CSV_LIBRARY csv REQUIRED)
 find_library(METIS_LIBRARY metis REQUIRED)
 find_library(PROMETHEUS_CORE_LIBRARY prometheus-cpp-core REQUIRED)
-find_library(PROMETHEUS_PULL_LIBRARY prometheus-cpp-pull REQUIRED)
 find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)
 find_library(UNISTRING_LIBRARY unistring REQUIRED)
 

@@ -1,8 +1,6 @@
 #include "tools/cli/archive_command.h"
 
 #include <CLI/CLI.hpp>
-#include <atomic>
-#include <csignal>
 
 #include "base/notes.h"
 #include "roles/directory_lock.h"
@@ -23,14 +21,6 @@ struct ArchiveCommandOptions {
   bool is_checking = false;
   std::optional<uint64_t> first_kept_version;
 };
-
-std::atomic<bool> has_stop_signal = false;
-
-// A second signal ends the process at once.
-void HandleStopSignal(int signal_number) {
-  has_stop_signal = true;
-  std::signal(signal_number, SIG_DFL);
-}
 
 Status CheckArchive(const std::string& path) {
   ASSIGN_OR_RETURN(Archive archive, Archive::Open(path));
@@ -55,14 +45,12 @@ Status RunArchive(const ArchiveCommandOptions& options) {
   if (options.first_kept_version) return PruneArchive(options.path, *options.first_kept_version);
   if (options.is_checking) return CheckArchive(options.path);
   ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveEndpoints(options.client));
-  if (options.is_following) {
-    for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, HandleStopSignal);
-  }
+  if (options.is_following) CatchStopSignals();
   const ArchiverOptions archiver_options{.path = options.path,
                                          .retention_megabytes = options.retention_megabytes,
                                          .snapshot_row_count = options.snapshot_row_count,
                                          .is_following = options.is_following,
-                                         .is_stop_requested = [] { return has_stop_signal.load(); },
+                                         .is_stop_requested = HasStopSignal,
                                          .on_note = PrintNote};
   ASSIGN_OR_RETURN(const ArchiverResult result, UpdateArchive(endpoints, archiver_options));
   RETURN_IF_ERROR(WriteOutput(result.description + "\n"));

@@ -1,5 +1,7 @@
 #include "tools/cli/command.h"
 
+#include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <cstring>
 
@@ -7,6 +9,22 @@
 #include "roles/run_node.h"
 
 namespace neurocut::tools {
+namespace {
+
+std::atomic<bool> has_stop_signal = false;
+
+void HandleStopSignal(int signal_number) {
+  has_stop_signal = true;
+  std::signal(signal_number, SIG_DFL);
+}
+
+}  // namespace
+
+void CatchStopSignals() {
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, HandleStopSignal);
+}
+
+bool HasStopSignal() { return has_stop_signal; }
 
 void SetCommandAction(CLI::App& command, std::function<Status()> action) {
   const CLI::App& parent = *command.get_parent();

@@ -13,6 +13,7 @@
 #include "tools/cli/draft_command.h"
 #include "tools/cli/export_command.h"
 #include "tools/cli/import_command.h"
+#include "tools/cli/ingest_command.h"
 #include "tools/cli/init_command.h"
 #include "tools/cli/inspect_command.h"
 #include "tools/cli/node_command.h"
@@ -53,6 +54,7 @@ int main(int argc, char** argv) {
   neurocut::tools::AddConfirmMoveCommand(app);
   neurocut::tools::AddBenchCommand(app);
   neurocut::tools::AddTrainCommand(app);
+  neurocut::tools::AddIngestCommand(app);
   neurocut::tools::AddScoreCommand(app);
   neurocut::tools::AddStatusCommand(app);
   neurocut::tools::AddAdminCommands(app);

@@ -86,6 +86,11 @@ uint64_t ChooseMaxStepRows(const std::vector<bool>& labels, const ModelDescripti
   return step_rows;
 }
 
+uint64_t ChooseStreamStepRows(uint64_t earlier_row_count, uint64_t row_count) {
+  return std::clamp(earlier_row_count / kEarlierRowsPerStepRow, kMinStepRows,
+                    ChooseBaseStepRows(row_count));
+}
+
 StatusOr<BatchPlan> PlanBatches(const RowSpool& spool, std::span<const uint64_t> rows,
                                 const ModelDescription& model, const BatchOptions& options) {
   const std::optional<uint64_t> step_rows =

@@ -31,6 +31,9 @@ struct BatchPlan {
 // Returns the size up to which the default steps grow, for rows with `labels` in that order.
 uint64_t ChooseMaxStepRows(const std::vector<bool>& labels, const ModelDescription& model);
 
+// Returns the size of the step that follows `earlier_row_count` of a stream's `row_count` rows.
+uint64_t ChooseStreamStepRows(uint64_t earlier_row_count, uint64_t row_count);
+
 // `rows` are indices in `spool`, in the order of sending. The result depends only on the
 // arguments. Fails if a batch would exceed the limit on the size of a request.
 StatusOr<BatchPlan> PlanBatches(const RowSpool& spool, std::span<const uint64_t> rows,

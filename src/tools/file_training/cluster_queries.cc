@@ -24,7 +24,8 @@ ProducerDescription ParseProducer(const nlohmann::json& json) {
           .ranges = parse_ranges("ranges"),
           .undone_ranges = parse_ranges("rolled_back_ranges"),
           .possibly_undone_ranges = parse_ranges("possibly_rolled_back_ranges"),
-          .is_wholly_undone = json.at("rolled_back") == "all"};
+          .is_wholly_undone = json.at("rolled_back") == "all",
+          .version = json.at("version")};
 }
 
 StatusOr<wire::LearnedRowsReply> ParseLearnedRowsReply(const StatusOr<std::string>& body) {

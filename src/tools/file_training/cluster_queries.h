@@ -25,6 +25,7 @@ struct ProducerDescription {
   std::vector<Range> undone_ranges;
   std::vector<Range> possibly_undone_ranges;
   bool is_wholly_undone = false;
+  uint64_t version = 0;
 };
 
 // Pipelines the queries. The ids must need no percent-encoding.

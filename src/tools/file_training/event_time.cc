@@ -67,6 +67,10 @@ EventTime ConvertUnixTime(std::string_view text, double ticks) {
 
 }  // namespace
 
+bool EventTime::IsInFuture(int64_t now) const {
+  return first > now + kMaxClockSkewSeconds + (has_time_zone ? 0 : kMaxUtcOffsetSeconds);
+}
+
 StatusOr<EventTime> ParseEventTime(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
   text = text.substr(0, text.find_last_not_of(" \t") + 1);
@@ -78,9 +82,7 @@ StatusOr<EventTime> ParseEventTime(std::string_view text) {
 
 StatusOr<EventTime> ParsePastEventTime(std::string_view text, int64_t now) {
   ASSIGN_OR_RETURN(const EventTime time, ParseEventTime(text));
-  if (time.first <= now + kMaxClockSkewSeconds + (time.has_time_zone ? 0 : kMaxUtcOffsetSeconds)) {
-    return time;
-  }
+  if (!time.IsInFuture(now)) return time;
   return MakeError(StatusCode::kInvalidArgument,
                    "the time {} is in the future, and would block every file until then",
                    api::QuoteExcerpt(text));

@@ -12,6 +12,9 @@ namespace neurocut::tools {
 // The whole seconds, as Unix times, that a text may stand for. A date stands for all of its day.
 // Fractions are dropped, because exports keep different numbers of their digits.
 struct EventTime {
+  // Allows for clock skew, and for any time zone if it has none.
+  bool IsInFuture(int64_t now) const;
+
   int64_t first = 0;
   int64_t last = 0;
   bool has_time_zone = false;  // Otherwise it is read in UTC.

@@ -1,0 +1,172 @@
+#include "tools/ingest/ingest_loop.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <queue>
+#include <ranges>
+#include <thread>
+
+#include "tools/client/json_response.h"
+#include "tools/file_training/batch_plan.h"
+
+namespace neurocut::tools::ingest {
+namespace {
+
+constexpr Duration kIdleDelay = 5ms;
+constexpr Duration kCommitInterval = 5s;
+// Unreachable partitions then still leave time for the group and the other partitions.
+constexpr Duration kMaxPlanningTime = 5s;
+
+}  // namespace
+
+Status IngestLoop::RunUntilStopped() {
+  const IngestOptions& options = parts_.context.options;
+  if (parts_.group == nullptr) {
+    ASSIGN_OR_RETURN(const int32_t count,
+                     parts_.context.brokers.FetchPartitionCount(options.topic));
+    for (int32_t index = 0; index < count; ++index) assigned_partitions_.insert(index);
+  }
+  StatusOr<bool> is_finished = false;
+  while (is_finished.ok() && !*is_finished && !options.is_stop_requested()) {
+    ASSIGN_OR_RETURN(const bool has_worked, RunIteration());
+    parts_.reporter.ReportProgress(feeds_, parts_.join);
+    is_finished = IsFinished();
+    if (!has_worked) std::this_thread::sleep_for(kIdleDelay);
+  }
+  RETURN_IF_ERROR(AwaitBatches(in_flight_batches_.size()));
+  parts_.reporter.ReportProgress(feeds_, parts_.join, /*is_final=*/true);
+  return is_finished.status();
+}
+
+StatusOr<bool> IngestLoop::RunIteration() {
+  bool has_read_labels = false;
+  if (parts_.join != nullptr) {
+    ASSIGN_OR_RETURN(has_read_labels, parts_.join->ReadLabels(BootClock::now()));
+  }
+  RETURN_IF_ERROR(UpdateFeeds(BootClock::now()));
+  const size_t earlier_batch_count = in_flight_batches_.size();
+  SendBatches(BootClock::now());
+  RETURN_IF_ERROR(BuildStep(BootClock::now()));
+  SendBatches(BootClock::now());
+  const bool has_batches = !in_flight_batches_.empty();
+  RETURN_IF_ERROR(AwaitBatches(earlier_batch_count));
+  return has_read_labels || has_batches;
+}
+
+Status IngestLoop::UpdateFeeds(TimePoint now) {
+  if (ConsumerGroup* const group = parts_.group) {
+    if (const Status status = group->PollAssignment(); !status.ok()) {
+      if (!IsTransient(status)) return status;
+      parts_.reporter.NoteTransientError(status);
+    }
+    if (assigned_partitions_ != group->partitions()) {
+      assigned_partitions_ = group->partitions();
+      parts_.context.options.on_note(fmt::format("Assigned partitions: {}", assigned_partitions_));
+    }
+    if (now >= commit_time_ + kCommitInterval) {
+      commit_time_ = now;
+      std::map<int32_t, int64_t> offsets;
+      for (const auto& [index, feed] : feeds_) {
+        if (feed.applied_end_offset() > 0) offsets[index] = feed.applied_end_offset();
+      }
+      group->CommitOffsets(offsets);
+    }
+  }
+  const auto is_revoked = [&](const auto& entry) {
+    return !assigned_partitions_.contains(entry.first);
+  };
+  if (std::ranges::any_of(feeds_, is_revoked)) {
+    RETURN_IF_ERROR(AwaitBatches(in_flight_batches_.size()));
+    std::erase_if(feeds_, is_revoked);
+  }
+  for (const int32_t index : assigned_partitions_) {
+    feeds_.try_emplace(index, parts_.context, parts_.consumer, parts_.join, index);
+  }
+  // The feed that has waited longest goes first.
+  std::vector<PartitionFeed*> feeds;
+  for (auto& [index, feed] : feeds_) feeds.push_back(&feed);
+  std::ranges::sort(feeds, {}, &PartitionFeed::retry_time);
+  for (PartitionFeed* feed : feeds) {
+    if (BootClock::now() > now + kMaxPlanningTime) break;
+    RETURN_IF_ERROR(feed->UpdatePlan(now));
+  }
+  return OkStatus();
+}
+
+Status IngestLoop::BuildStep(TimePoint now) {
+  // Equal times go to the partition that has waited longest.
+  using Candidate = std::tuple<int64_t, uint64_t, PartitionFeed*>;
+  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
+  uint64_t candidate_count = 0;
+  bool is_awaiting_fetch = false;
+  const auto add_candidate = [&](PartitionFeed& feed) -> Status {
+    ASSIGN_OR_RETURN(const std::optional<int64_t> time, feed.PeekRowTime());
+    if (time) candidates.emplace(*time, ++candidate_count, &feed);
+    is_awaiting_fetch |= !time && feed.IsAwaitingFetch(now);
+    return OkStatus();
+  };
+  for (auto& [index, feed] : feeds_) RETURN_IF_ERROR(add_candidate(feed));
+  for (uint64_t count = ChooseStepRows(); count > 0 && !candidates.empty(); --count) {
+    if (is_awaiting_fetch) break;
+    PartitionFeed& feed = *std::get<PartitionFeed*>(candidates.top());
+    candidates.pop();
+    RETURN_IF_ERROR(feed.TakeRow());
+    RETURN_IF_ERROR(add_candidate(feed));
+  }
+  for (auto& [index, feed] : feeds_) feed.FinishBatch();
+  return OkStatus();
+}
+
+uint64_t IngestLoop::ChooseStepRows() const {
+  if (const std::optional<uint32_t> step_rows = parts_.context.options.step_rows) return *step_rows;
+  uint64_t applied_count = 0;
+  uint64_t offset_count = 0;
+  for (const auto& [index, feed] : feeds_) {
+    applied_count += feed.applied_end_offset();
+    offset_count += feed.GetEndOffset();
+  }
+  return ChooseStreamStepRows(applied_count, offset_count);
+}
+
+void IngestLoop::SendBatches(TimePoint now) {
+  for (auto& [index, feed] : feeds_) {
+    while (std::optional<StreamBatch> batch = feed.TakeUnsentBatch(now)) {
+      const std::string producer_id =
+          parts_.context.record.GetProducerId(index, batch->segment.generation);
+      parts_.batch_client.EnqueuePost("/v1/train", batch->MakeRequestBody(producer_id));
+      in_flight_batches_.push_back(*std::move(batch));
+    }
+  }
+}
+
+Status IngestLoop::AwaitBatches(size_t batch_count) {
+  for (; batch_count > 0; --batch_count) {
+    const StatusOr<bool> is_duplicate = ConvertResponse(
+        parts_.batch_client.AwaitResponse(),
+        [](const nlohmann::json& json) { return json.at("duplicate").get<bool>(); });
+    StreamBatch batch = std::move(in_flight_batches_.front());
+    in_flight_batches_.pop_front();
+    PartitionFeed& feed = feeds_.at(batch.partition_index);
+    RETURN_IF_ERROR(
+        feed.HandleOutcome(std::move(batch), is_duplicate.status(), is_duplicate.value_or(false)));
+  }
+  return OkStatus();
+}
+
+StatusOr<bool> IngestLoop::IsFinished() const {
+  const auto feeds = feeds_ | std::views::values;
+  if (feeds_.empty() || !std::ranges::all_of(feeds, &PartitionFeed::IsFinished)) return false;
+  const bool stops_at_end = parts_.context.options.stops_at_end;
+  if (stops_at_end && parts_.join != nullptr && !parts_.join->IsAtEnd()) return false;
+  size_t stopped_count = std::ranges::count_if(feeds, &PartitionFeed::is_stopped);
+  if (!stops_at_end && stopped_count < feeds_.size()) return false;
+  if (parts_.join != nullptr) {
+    stopped_count += std::ranges::count_if(parts_.join->readers(), &LabelReader::is_stopped);
+  }
+  if (stopped_count == 0) return true;
+  return MakeError(StatusCode::kInvalidArgument, "{} of the partitions stopped; {}", stopped_count,
+                   parts_.reporter.FormatCounts());
+}
+
+}  // namespace neurocut::tools::ingest

@@ -1,0 +1,50 @@
+// The main loop of `neurocut ingest`.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "tools/client/blocking_client.h"
+#include "tools/ingest/consumer_group.h"
+#include "tools/ingest/progress_reporter.h"
+
+namespace neurocut::tools::ingest {
+
+// Each iteration merges the partitions' rows by event time into one step, and sends it before it
+// awaits the previous one. Not thread-safe.
+class IngestLoop {
+ public:
+  // Everything must outlive the loop. Without a group, the process reads all partitions.
+  struct Parts {
+    IngestContext& context;
+    KafkaClient& consumer;
+    BlockingClient& batch_client;
+    ProgressReporter& reporter;
+    LabelJoin* join;
+    ConsumerGroup* group;
+  };
+
+  explicit IngestLoop(Parts parts) : parts_(parts) {}
+
+  // Returns after a stop request, at the end with --until-end, or when no partition can continue.
+  Status RunUntilStopped();
+
+ private:
+  // Returns whether any work was done.
+  StatusOr<bool> RunIteration();
+  Status UpdateFeeds(TimePoint now);
+  Status BuildStep(TimePoint now);
+  uint64_t ChooseStepRows() const;
+  void SendBatches(TimePoint now);
+  Status AwaitBatches(size_t batch_count);
+  // Fails if every partition of this process has stopped, or with --until-end any.
+  StatusOr<bool> IsFinished() const;
+
+  Parts parts_;
+  std::set<int32_t> assigned_partitions_;
+  PartitionFeeds feeds_;  // Of assigned_partitions_, and of all batches in flight.
+  std::deque<StreamBatch> in_flight_batches_;
+  TimePoint commit_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::tools::ingest

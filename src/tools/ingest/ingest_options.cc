@@ -1,0 +1,117 @@
+#include "tools/ingest/ingest_options.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "api/http/json_text.h"
+#include "tools/tables/label_parser.h"
+
+namespace neurocut::tools::ingest {
+namespace {
+
+constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+// Leaves room for the suffixes of the producer ids.
+constexpr size_t kMaxStreamNameBytes = 96;
+constexpr size_t kMaxTopicBytes = 249;
+
+// Other values could lose or repeat rows, or have an option of their own.
+constexpr auto kReservedProperties = std::to_array<std::string_view>(
+    {"acks", "auto.commit.enable", "auto.offset.reset", "bootstrap.servers",
+     "delivery.report.only.error", "enable.auto.commit", "enable.auto.offset.store",
+     "enable.partition.eof", "group.id", "isolation.level", "metadata.broker.list",
+     "partition.assignment.strategy", "request.required.acks", "transactional.id"});
+
+Status CheckName(std::string_view option, std::string_view name, size_t max_size) {
+  const auto is_valid = [](char byte) {
+    return absl::ascii_isalnum(byte) || byte == '.' || byte == '_' || byte == '-';
+  };
+  if (!name.empty() && name.size() <= max_size && std::ranges::all_of(name, is_valid)) {
+    return OkStatus();
+  }
+  return MakeError(kInvalid, "{} must be 1 to {} letters, digits, '.', '_' or '-', but is {}",
+                   option, max_size, api::QuoteExcerpt(name));
+}
+
+}  // namespace
+
+OffsetRanges IngestOptions::GetSkippedOffsets(const TopicPartition& partition) const {
+  OffsetRanges ranges;
+  for (auto [entry, end] = skipped_offsets.equal_range(partition); entry != end; ++entry) {
+    ranges.push_back(entry->second);
+  }
+  return ranges;
+}
+
+Status AddKafkaProperty(std::string_view text, KafkaProperties& properties) {
+  const size_t separator_offset = text.find('=');
+  // The text may be a password, so the error omits it.
+  if (separator_offset == std::string_view::npos) return {kInvalid, "expected KEY=VALUE"};
+  std::string key(text.substr(0, separator_offset));
+  std::string value(text.substr(separator_offset + 1));
+  absl::StripAsciiWhitespace(&key);
+  absl::StripAsciiWhitespace(&value);
+  // librdkafka also accepts a topic's property with this prefix.
+  const std::string_view name = std::string_view(key).substr(key.starts_with("topic.") ? 6 : 0);
+  if (std::ranges::count(kReservedProperties, name) > 0) {
+    return MakeError(kInvalid, "ingest sets the Kafka property {} itself", key);
+  }
+  properties.emplace_back(std::move(key), std::move(value));
+  return OkStatus();
+}
+
+Status AddSkippedOffsets(const std::string& text, IngestOptions& options) {
+  const std::vector<std::string> parts = absl::StrSplit(text, ':');
+  const std::vector<std::string> bounds = absl::StrSplit(parts.back(), '-');
+  int32_t index = 0;
+  int64_t first = 0;
+  int64_t last = 0;
+  if (parts.size() != 3 || bounds.size() > 2 || !absl::SimpleAtoi(parts[1], &index) ||
+      !absl::SimpleAtoi(bounds.front(), &first) || !absl::SimpleAtoi(bounds.back(), &last) ||
+      index < 0 || last < first || last == kUnboundedOffset) {
+    return MakeError(kInvalid, "--skip-offsets must be TOPIC:PARTITION:FIRST-LAST, but is {}",
+                     api::QuoteExcerpt(text));
+  }
+  if (parts[0].empty() || (parts[0] != options.topic && parts[0] != options.labels_topic)) {
+    return MakeError(kInvalid, "--skip-offsets {} names neither --topic nor --labels-topic",
+                     api::QuoteExcerpt(text));
+  }
+  options.skipped_offsets.emplace(TopicPartition{parts[0], index}, OffsetRange{first, last + 1});
+  return OkStatus();
+}
+
+StatusOr<int64_t> ParseDelaySeconds(std::string_view text) {
+  uint32_t count = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+  for (const auto& [unit, seconds] : {std::pair("s", 1), {"m", 60}, {"h", 3600}, {"d", 86'400}}) {
+    if (error == std::errc() && std::string_view(end, text.end()) == unit) {
+      return int64_t{count} * seconds;
+    }
+  }
+  return MakeError(kInvalid,
+                   "--label-delay must be an integer with s, m, h or d, such as 7d, but is {}",
+                   api::QuoteExcerpt(text));
+}
+
+Status CompleteOptions(IngestOptions& options) {
+  RETURN_IF_ERROR(CheckName("--topic", options.topic, kMaxTopicBytes));
+  if (options.stream_name.empty()) options.stream_name = options.topic;
+  RETURN_IF_ERROR(
+      CheckName("--stream-name, by default the topic,", options.stream_name, kMaxStreamNameBytes));
+  if (options.labels_topic == options.topic || options.dead_letter_topic == options.topic ||
+      (options.has_label_join() && options.dead_letter_topic == options.labels_topic)) {
+    return {kInvalid, "--topic, --labels-topic and --dead-letter-topic must differ"};
+  }
+  const TableOptions& table = options.table;
+  if (table.label_column.empty()) return {kInvalid, "--label must not be empty"};
+  if (table.positive_value && table.negative_values.empty()) {
+    return {kInvalid, "--positive requires --negative, so that no damaged label is taken as 0"};
+  }
+  return LabelParser(table.positive_value, table.negative_values).CheckLabelsDiffer();
+}
+
+}  // namespace neurocut::tools::ingest

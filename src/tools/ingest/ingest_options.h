@@ -1,0 +1,76 @@
+// The options of `neurocut ingest`. docs/commands.md describes them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/status.h"
+#include "tools/ingest/offset_ranges.h"
+#include "tools/tables/table_reader.h"
+#include "transport/address.h"
+
+namespace neurocut::tools::ingest {
+
+struct TopicPartition {
+  std::string topic;
+  int32_t index = 0;
+
+  auto operator<=>(const TopicPartition&) const = default;
+  std::string ToString() const { return fmt::format("{}:{}", topic, index); }
+};
+
+using KafkaProperties = std::vector<std::pair<std::string, std::string>>;
+
+// What to do with the offsets that rollbacks up to `version` have undone.
+struct RollbackDecision {
+  uint64_t version = 0;
+  bool is_replay = false;
+};
+
+// All times are Unix times in seconds.
+struct IngestOptions {
+  bool has_label_join() const { return !labels_topic.empty(); }
+  OffsetRanges GetSkippedOffsets(const TopicPartition& partition) const;
+
+  std::string brokers;
+  KafkaProperties kafka_properties;
+  std::string topic;
+  std::string stream_name;  // The prefix of the producer ids.
+  std::string group;        // If empty, it is derived from stream_name and the cluster id.
+  std::string dead_letter_topic;
+  TableOptions table;      // Only the label and the number formats are set.
+  std::string time_field;  // If empty, the event time is the Kafka timestamp.
+  std::string score_field;
+
+  std::string labels_topic;
+  std::string id_field;
+  int64_t label_delay_seconds = 0;
+  bool default_label = false;
+  std::string label_directory;
+
+  std::optional<int64_t> start_time;
+  std::multimap<TopicPartition, OffsetRange> skipped_offsets;
+  std::optional<RollbackDecision> rollback_decision;
+  std::optional<uint32_t> step_rows;
+  bool stops_at_end = false;
+  std::optional<transport::Address> metrics_address;
+
+  NoteHandler on_note;
+  std::function<bool()> is_stop_requested;
+};
+
+// Each parses the value of one option.
+Status AddKafkaProperty(std::string_view text, KafkaProperties& properties);
+Status AddSkippedOffsets(const std::string& text, IngestOptions& options);
+StatusOr<int64_t> ParseDelaySeconds(std::string_view text);
+
+// Checks the options that depend on each other, and sets a default stream_name.
+Status CompleteOptions(IngestOptions& options);
+
+}  // namespace neurocut::tools::ingest

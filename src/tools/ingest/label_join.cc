@@ -1,0 +1,226 @@
+#include "tools/ingest/label_join.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <ctime>
+
+#include "base/bytes.h"
+
+namespace neurocut::tools::ingest {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kMetadataInterval = 200ms;
+constexpr Duration kExpiryInterval = 1h;
+constexpr size_t kOldestSampleSize = 100;
+constexpr int kTableFormatVersion = 1;
+
+StatusOr<fs::path> ChooseParentDirectory(const IngestOptions& options) {
+  if (!options.label_directory.empty()) return fs::path(options.label_directory);
+  for (const auto& [variable, suffix] :
+       {std::pair("XDG_CACHE_HOME", "neurocut/labels"), {"HOME", ".cache/neurocut/labels"}}) {
+    const char* const path = std::getenv(variable);
+    if (path != nullptr && *path != '\0') return fs::path(path) / suffix;
+  }
+  return absl::InvalidArgumentError("HOME is not set; give --label-directory");
+}
+
+// Covers everything that the table's content depends on.
+uint64_t HashTableSettings(const IngestContext& context, const std::string& cluster_id) {
+  const IngestOptions& options = context.options;
+  std::string text = fmt::format(
+      "{}", std::tuple(kTableFormatVersion, cluster_id, options.labels_topic, options.id_field,
+                       options.time_field, options.table.label_column,
+                       options.table.positive_value.value_or(""), options.table.negative_values));
+  for (const auto& [partition, range] : options.skipped_offsets) {
+    if (partition.topic != options.labels_topic) continue;
+    text += FormatOffsets(partition.topic, partition.index, range);
+  }
+  return HashBytes(text);
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<LabelJoin>> LabelJoin::Open(IngestContext& context, KafkaClient& client,
+                                                     const std::string& cluster_id) {
+  const IngestOptions& options = context.options;
+  ASSIGN_OR_RETURN(const fs::path parent, ChooseParentDirectory(options));
+  fs::path directory;
+  StatusOr<roles::DirectoryLock> lock = absl::AlreadyExistsError("");
+  // Each process of a machine takes the first table that is not in use.
+  for (int index = 0; absl::IsAlreadyExists(lock.status()); ++index) {
+    directory = parent / fmt::format("{}-{:016x}-{}", options.stream_name,
+                                     HashTableSettings(context, cluster_id), index);
+    lock = roles::DirectoryLock::Acquire(directory);
+  }
+  RETURN_IF_ERROR(lock.status());
+  ASSIGN_OR_RETURN(auto table, LabelTable::Open(directory / "table"));
+  ASSIGN_OR_RETURN(const std::string stored, table->ReadProgress());
+  std::vector<LabelProgress> progress =
+      CopyArray<LabelProgress>(stored).value_or(std::vector<LabelProgress>());
+  progress.resize(std::max<size_t>(progress.size(), 1));
+  std::unique_ptr<LabelJoin> join(
+      new LabelJoin(context, client, *std::move(lock), std::move(table)));
+  for (size_t index = 0; index < progress.size(); ++index) {
+    join->readers_.emplace_back(context, client, *join->table_, index, progress[index]);
+  }
+  options.on_note(fmt::format("Caching the labels in {}", directory.string()));
+  return join;
+}
+
+StatusOr<bool> LabelJoin::ReadLabels(TimePoint now) {
+  if (std::exchange(has_learned_ids_, false)) RETURN_IF_ERROR(table_->CommitWrites());
+  bool has_advanced = false;
+  for (LabelReader& reader : readers_) {
+    ASSIGN_OR_RETURN(const bool has_read, reader.ReadLabels(now));
+    if (has_read) RETURN_IF_ERROR(CommitProgress());
+    has_advanced |= has_read;
+  }
+  if (now >= metadata_time_ && (watermark_ == 0 || ComputeReadTime() > watermark_)) {
+    metadata_status_ = AdvanceWatermark();
+    if (!IsTransient(metadata_status_)) RETURN_IF_ERROR(metadata_status_);
+    metadata_time_ = BootClock::now() + kMetadataInterval;
+  }
+  if (now >= expiry_time_ && watermark_ > 0) {
+    expiry_time_ = now + kExpiryInterval;
+    if (const Status status = ExpireEntries(); !IsTransient(status)) RETURN_IF_ERROR(status);
+  }
+  incomplete_time_ = 0;
+  for (const LabelReader& reader : readers_) {
+    incomplete_time_ = std::max(incomplete_time_, reader.progress().incomplete_time);
+  }
+  // A row that waits until then gets the last of its labels, however many the topic already has.
+  if (ComputeReadTime() == 0) watermark_ = 0;
+  return has_advanced;
+}
+
+bool LabelJoin::IsWindowClosed(int64_t row_time) const {
+  return watermark_ > 0 && watermark_ > row_time + context_.options.label_delay_seconds;
+}
+
+Status LabelJoin::CheckLabelsRetained(int64_t row_time) const {
+  if (incomplete_time_ == 0 || row_time > incomplete_time_) return OkStatus();
+  return MakeError(StatusCode::kDataLoss,
+                   "its row has the time {}, but retention may have deleted labels up to {} from "
+                   "the topic {}. To skip the rows that could lack them, give --start-time {}",
+                   FormatEventTime(row_time), FormatEventTime(incomplete_time_),
+                   context_.options.labels_topic, FormatEventTime(incomplete_time_ + 1));
+}
+
+Status LabelJoin::SetLabel(Transaction& transaction) const {
+  NEUROCUT_CHECK(IsWindowClosed(transaction.time));
+  ASSIGN_OR_RETURN(const std::optional<bool> label, table_->FindLabel(transaction.id));
+  transaction.has_joined_label = label.has_value();
+  transaction.label = label.value_or(context_.options.default_label);
+  return OkStatus();
+}
+
+void LabelJoin::RecordLearnedRow(const Transaction& transaction) {
+  table_->AddLearnedId(transaction.id, transaction.time);
+  has_learned_ids_ = true;
+}
+
+bool LabelJoin::IsAtEnd() const {
+  const auto is_at_end = [](const LabelReader& reader) {
+    return reader.is_stopped() || reader.IsCaughtUp();
+  };
+  return metadata_status_.ok() && std::ranges::all_of(readers_, is_at_end) &&
+         watermark_ == ComputeReadTime();
+}
+
+std::string LabelJoin::DescribeHold() const {
+  const LabelReader& reader = FindSlowestReader();
+  const std::string name = reader.partition().ToString();
+  if (!metadata_status_.ok()) return std::string(GetMessage(metadata_status_));
+  if (!reader.status().ok()) return name + (reader.is_stopped() ? " has stopped" : " is retrying");
+  if (!reader.IsCaughtUp()) return fmt::format("{} has {} offsets to load", name, reader.GetLag());
+  const int64_t time = reader.progress().latest_time;
+  return fmt::format("{} has no label or heartbeat{}", name,
+                     time == 0 ? "" : " after " + FormatEventTime(time));
+}
+
+const LabelReader& LabelJoin::FindSlowestReader() const {
+  return *std::ranges::min_element(readers_, {}, [](const LabelReader& reader) {
+    const LabelProgress& progress = reader.progress();
+    return std::tuple(reader.IsCaughtUp(), progress.incomplete_time != kUnknownTime,
+                      progress.latest_time);
+  });
+}
+
+int64_t LabelJoin::ComputeReadTime() const {
+  const LabelReader& reader = FindSlowestReader();
+  const LabelProgress& progress = reader.progress();
+  return reader.IsCaughtUp() && progress.incomplete_time != kUnknownTime ? progress.latest_time : 0;
+}
+
+Status LabelJoin::AdvanceWatermark() {
+  // The query follows the reads, so it shows each partition that has an earlier label.
+  const std::string& topic = context_.options.labels_topic;
+  ASSIGN_OR_RETURN(const int32_t partition_count, context_.brokers.FetchPartitionCount(topic));
+  for (int32_t index = readers_.size(); index < partition_count; ++index) {
+    readers_.emplace_back(context_, client_, *table_, index, LabelProgress());
+  }
+  watermark_ = ComputeReadTime();
+  return OkStatus();
+}
+
+Status LabelJoin::ExpireEntries() {
+  const IngestOptions& options = context_.options;
+  // A rollback or a rebalance may need any row that the transactions topic retains.
+  int64_t row_time = kUnknownTime;
+  ASSIGN_OR_RETURN(const int32_t count, context_.brokers.FetchPartitionCount(options.topic));
+  for (TopicPartition partition{options.topic}; partition.index < count; ++partition.index) {
+    ASSIGN_OR_RETURN(const OffsetRange retained, context_.brokers.FetchRetainedOffsets(partition));
+    ASSIGN_OR_RETURN(const auto time, FetchOldestTime(partition, retained.begin));
+    row_time = std::min(row_time, time.value_or(kUnknownTime));
+  }
+  if (row_time == kUnknownTime) return OkStatus();
+  row_time -= options.label_delay_seconds;
+  // The table keeps all that a rebuilt one could use.
+  int64_t label_time = 0;
+  for (const LabelReader& reader : readers_) {
+    ASSIGN_OR_RETURN(const auto retained,
+                     context_.brokers.FetchRetainedOffsets(reader.partition()));
+    if (retained.begin == 0) continue;
+    ASSIGN_OR_RETURN(const auto time, FetchOldestTime(reader.partition(), retained.begin));
+    label_time = std::max(label_time, std::min(time.value_or(0), row_time));
+  }
+  for (LabelReader& reader : readers_) {
+    reader.progress().incomplete_time = std::max(reader.progress().incomplete_time, label_time);
+  }
+  RETURN_IF_ERROR(CommitProgress());
+  return table_->SetExpiryTimes(label_time, row_time);
+}
+
+Status LabelJoin::CommitProgress() {
+  std::string bytes;
+  for (const LabelReader& reader : readers_) AppendValue(bytes, reader.progress());
+  table_->SetProgress(bytes);
+  return table_->CommitWrites();
+}
+
+StatusOr<std::optional<int64_t>> LabelJoin::FetchOldestTime(const TopicPartition& partition,
+                                                            int64_t offset) {
+  ASSIGN_OR_RETURN(const auto messages,
+                   context_.brokers.FetchMessages(partition, offset, kOldestSampleSize));
+  std::optional<int64_t> oldest_time;
+  const auto add_time = [&](const auto& event) {
+    if (event.ok()) oldest_time = std::min(oldest_time.value_or(kUnknownTime), event->time);
+  };
+  const int64_t now = std::time(nullptr);
+  for (const KafkaMessage& message : messages) {
+    if (partition.topic == context_.options.topic) {
+      add_time(
+          context_.parsers.parser().ParseTransaction(message.value(), message.timestamp_ms(), now));
+    } else {
+      add_time(
+          context_.parsers.parser().ParseLabelEvent(message.value(), message.timestamp_ms(), now));
+    }
+  }
+  return oldest_time;
+}
+
+}  // namespace neurocut::tools::ingest

@@ -1,0 +1,64 @@
+// Copies one partition of the labels topic into the label table.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "tools/ingest/ingest_context.h"
+#include "tools/ingest/label_table.h"
+
+namespace neurocut::tools::ingest {
+
+// Stored in the label table with the labels that it covers.
+struct LabelProgress {
+  int64_t next_offset = 0;
+  int64_t latest_time = 0;  // Of all labels and heartbeats; 0 before the first.
+  // Labels up to this time may be missing. kUnknownTime until a message follows deleted ones.
+  int64_t incomplete_time = 0;
+  int64_t malformed_run_length = 0;  // Since the last label.
+};
+
+inline constexpr int64_t kUnknownTime = INT64_MAX;
+
+// Not thread-safe.
+class LabelReader {
+ public:
+  // The first three arguments must outlive this object.
+  LabelReader(IngestContext& context, KafkaClient& client, LabelTable& table, int32_t index,
+              LabelProgress progress);
+
+  // Adds a bounded number of the available labels to the table, without a commit. Returns whether
+  // it has advanced. An error ends the process; others are in status().
+  StatusOr<bool> ReadLabels(TimePoint now);
+
+  const TopicPartition& partition() const { return partition_; }
+  LabelProgress& progress() { return progress_; }
+  const LabelProgress& progress() const { return progress_; }
+  // A transient error, or the cause of a stop.
+  const Status& status() const { return status_; }
+  bool is_stopped() const { return !status_.ok() && !IsTransient(status_); }
+  // Whether it has read everything that existed when it last connected.
+  bool IsCaughtUp() const { return cursor_ && progress_.next_offset >= catch_up_offset_; }
+  int64_t GetLag() const;
+
+ private:
+  Status OpenCursor();
+  Status ReadMessages();
+  // Returns false if the partition must stop at `message`.
+  StatusOr<bool> AddMessage(KafkaMessage message, int64_t unix_time, LabelProgress& progress,
+                            std::vector<DeadLetter>& letters);
+
+  IngestContext& context_;
+  KafkaClient& client_;
+  LabelTable& table_;
+  const TopicPartition partition_;
+  const OffsetRanges skipped_offsets_;
+  LabelProgress progress_;
+  std::unique_ptr<PartitionCursor> cursor_;
+  int64_t catch_up_offset_ = 0;
+  bool is_identified_ = false;
+  Status status_;
+  TimePoint retry_time_ = kDistantPast;
+};
+
+}  // namespace neurocut::tools::ingest

@@ -1,0 +1,69 @@
+// The meaning of the messages of the transactions topic and the labels topic.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/hash128.h"
+#include "tools/file_training/event_time.h"
+#include "tools/ingest/ingest_options.h"
+#include "tools/tables/json_row_parser.h"
+
+namespace neurocut::tools::ingest {
+
+struct Transaction {
+  std::string json;  // An element of a request's "transactions".
+  int64_t time = 0;
+  bool label = false;  // With a label join, it is set when the window has closed.
+  bool has_joined_label = false;
+  Hash128 id;  // Only with a label join.
+  std::optional<double> served_score;
+};
+
+struct LabelEvent {
+  int64_t time = 0;
+  std::optional<Hash128> id;  // Absent for a heartbeat.
+  bool label = false;
+};
+
+// Whether `value` holds only white space, like a tombstone.
+bool IsEmptyMessage(std::string_view value);
+
+// Reads a message like a line of a JSON Lines file. It accepts any bytes, and an error is the cause
+// for the dead-letter topic. Not thread-safe.
+class MessageParser {
+ public:
+  // `options` must outlive this object.
+  MessageParser(const IngestOptions& options, const model::FeatureSettings& features);
+
+  // `timestamp_ms` is Kafka's, and `now` is the Unix time.
+  StatusOr<Transaction> ParseTransaction(std::string_view value, int64_t timestamp_ms, int64_t now);
+  StatusOr<LabelEvent> ParseLabelEvent(std::string_view value, int64_t timestamp_ms, int64_t now);
+
+  // The model's fields that no transaction has had so far.
+  std::vector<std::string> ListMissingFields() const {
+    return transaction_parser_.columns().ListMissingFields();
+  }
+
+ private:
+  Status ParseObject(JsonRowParser& parser, std::string_view value);
+  // These read the object that `parser` has just parsed. FindCell returns "" for an absent key.
+  StatusOr<std::string_view> FindCell(const JsonRowParser& parser, const std::string& key) const;
+  StatusOr<Hash128> ReadId(const JsonRowParser& parser) const;
+  StatusOr<EventTime> ReadTime(const JsonRowParser& parser, int64_t timestamp_ms,
+                               int64_t now) const;
+
+  const IngestOptions& options_;
+  JsonRowParser transaction_parser_;
+  JsonRowParser label_event_parser_;
+  LabelParser labels_;
+  const TransactionWriter writer_;
+  uint64_t message_count_ = 0;
+  std::string text_;
+  TableRow row_;
+};
+
+}  // namespace neurocut::tools::ingest

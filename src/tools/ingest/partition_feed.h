@@ -1,0 +1,94 @@
+// Turns one partition of the transactions topic into batches, and handles their outcomes.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "tools/ingest/label_join.h"
+#include "tools/ingest/partition_plan.h"
+#include "tools/ingest/stream_batch.h"
+
+namespace neurocut::tools::ingest {
+
+// A feed trusts only the cluster's record. After a conflict or a failed fetch it closes, and opens
+// again with a new plan. A returned error ends the process; others are in status(). Not
+// thread-safe.
+class PartitionFeed {
+ public:
+  // The first three arguments must outlive this object. `join` may be null.
+  PartitionFeed(IngestContext& context, KafkaClient& client, LabelJoin* join, int32_t index)
+      : context_(context), client_(client), join_(join), partition_{context.options.topic, index} {}
+
+  // Opens a closed feed, and checks an idle one for rollbacks. Call it before each step.
+  Status UpdatePlan(TimePoint now);
+  TimePoint retry_time() const { return retry_time_; }
+
+  // Returns the event time of the next row, or nullopt if none can be added to a batch now.
+  StatusOr<std::optional<int64_t>> PeekRowTime();
+  // Adds the row that PeekRowTime has found to the open batch.
+  Status TakeRow();
+  // Ends the open batch before the next row.
+  void FinishBatch();
+  // Whether rows of other partitions should wait for this one's, which are on their way.
+  bool IsAwaitingFetch(TimePoint now) const;
+
+  // Each returned batch must be passed to HandleOutcome.
+  std::optional<StreamBatch> TakeUnsentBatch(TimePoint now);
+  Status HandleOutcome(StreamBatch batch, const Status& outcome, bool is_duplicate);
+
+  const TopicPartition& partition() const { return partition_; }
+  // A transient error, or the cause of a stop.
+  const Status& status() const { return stop_cause_.ok() ? transient_error_ : stop_cause_; }
+  bool is_stopped() const { return !stop_cause_.ok(); }
+  bool IsHeldByLabels() const;
+  // Whether it has no batch left, and is stopped, held by the labels or at its end.
+  bool IsFinished() const;
+  // These are 0 until the feed has opened.
+  int64_t applied_end_offset() const { return applied_end_offset_; }
+  int64_t GetEndOffset() const;
+
+ private:
+  Status OpenFeed();
+  Status CheckIdlePlan();
+  // Closes the feed after a transient error, and returns any other.
+  Status CloseAfterError(const Status& error);
+  void CloseFeed();
+  // No further message is read. Of several causes, that with the lowest offset is kept.
+  void StopAt(int64_t offset, const Status& cause);
+  Status ReadNextRow();
+  void AddMessage(KafkaMessage message, StatusOr<Transaction> transaction);
+  void FinishBatchAt(int64_t end_offset);
+  Status HandleConflict(const StreamBatch& batch);
+  Status HandleRefusal(StreamBatch batch, const Status& refusal);
+  void DelayBatch(StreamBatch batch, const Status& error);
+
+  IngestContext& context_;
+  KafkaClient& client_;
+  LabelJoin* const join_;
+  const TopicPartition partition_;
+
+  // The offsets that are in no finished batch. Empty while the feed is closed.
+  std::deque<Segment> segments_;
+  uint64_t no_rollback_after_ = 0;
+  std::optional<TransactionCursor> cursor_;  // In the first segment.
+  bool is_identified_ = false;
+  StreamBatch open_batch_;  // Starts with the first segment.
+  size_t open_batch_bytes_ = 0;
+  int64_t open_batch_end_ = 0;  // Each offset below it is in a batch, or has no message.
+  std::optional<StreamRow> next_row_;
+  std::deque<StreamBatch> unsent_batches_;
+  size_t in_flight_count_ = 0;
+
+  Status transient_error_;
+  Status stop_cause_;
+  int64_t stop_offset_ = 0;
+  TimePoint retry_time_ = kDistantPast;
+  TimePoint plan_time_ = kDistantPast;       // When the cluster last confirmed the plan.
+  TimePoint starved_time_ = kDistantFuture;  // Since when the cursor has had no message.
+  int64_t applied_end_offset_ = 0;
+  int64_t end_offset_ = 0;  // When the feed opened.
+};
+
+}  // namespace neurocut::tools::ingest

@@ -1,0 +1,105 @@
+#include "tools/ingest/partition_plan.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace neurocut::tools::ingest {
+namespace {
+
+Status CheckReplayIsExact(const std::deque<Segment>& segments, const PartitionPlan& plan,
+                          const TopicPartition& partition) {
+  for (const Segment& segment : segments) {
+    if (segment.generation == 0 || segment.is_skipped) continue;
+    const OffsetRanges uncertain = IntersectRanges({segment.offsets}, plan.uncertain_offsets);
+    if (uncertain.empty()) continue;
+    return MakeError(StatusCode::kDataLoss,
+                     "the cluster cannot tell whether a rollback has undone the offsets {0}, so a "
+                     "replay could learn them twice; give --skip-offsets {0}",
+                     FormatOffsets(partition.topic, partition.index, uncertain.front()));
+  }
+  return OkStatus();
+}
+
+Status CheckRetained(const std::deque<Segment>& segments, int64_t first_retained_offset,
+                     const TopicPartition& partition) {
+  std::string arguments;
+  for (const Segment& segment : segments) {
+    const OffsetRange deleted{segment.offsets.begin,
+                              std::min(segment.offsets.end, first_retained_offset)};
+    if (segment.is_skipped || deleted.begin >= deleted.end) continue;
+    arguments += " --skip-offsets " + FormatOffsets(partition.topic, partition.index, deleted);
+  }
+  if (arguments.empty()) return OkStatus();
+  return MakeError(StatusCode::kDataLoss,
+                   "retention has deleted messages of {} that the model lacks; the partition now "
+                   "begins at offset {}. To continue without them, give{}",
+                   partition.ToString(), first_retained_offset, arguments);
+}
+
+}  // namespace
+
+std::deque<Segment> MarkSkippedSegments(const PartitionPlan& plan, int32_t partition_index,
+                                        const IngestOptions& options) {
+  const OffsetRanges skipped = options.GetSkippedOffsets({options.topic, partition_index});
+  const bool skips_undone = options.rollback_decision && !options.rollback_decision->is_replay;
+  std::deque<Segment> segments;
+  for (const Segment& segment : plan.segments) {
+    const OffsetRanges kept = segment.generation > 0 && skips_undone
+                                  ? OffsetRanges()
+                                  : SubtractRanges({segment.offsets}, skipped);
+    std::vector<Segment> parts;
+    for (const OffsetRange range : kept) parts.push_back({range, segment.generation});
+    for (const OffsetRange range : SubtractRanges({segment.offsets}, kept)) {
+      parts.push_back({range, segment.generation, /*is_skipped=*/true});
+    }
+    std::ranges::sort(parts, {}, &Segment::GetOrder);
+    segments.insert(segments.end(), parts.begin(), parts.end());
+  }
+  return segments;
+}
+
+StatusOr<CheckedPlan> FetchCheckedPlan(IngestContext& context, int32_t partition_index) {
+  const IngestOptions& options = context.options;
+  const TopicPartition partition{options.topic, partition_index};
+  // Other processes and retention advance meanwhile. In this order, neither causes a false error.
+  ASSIGN_OR_RETURN(const OffsetRange before, context.brokers.FetchRetainedOffsets(partition));
+  ASSIGN_OR_RETURN(const PartitionPlan plan, context.record.FetchPlan(partition_index));
+  ASSIGN_OR_RETURN(const OffsetRange after, context.brokers.FetchRetainedOffsets(partition));
+  if (const int64_t next_offset = plan.segments.back().offsets.begin; next_offset > after.end) {
+    return context.record.MakeRecreatedError(
+        partition, fmt::format("ends before offset {}, which was learned", next_offset - 1));
+  }
+  CheckedPlan checked{MarkSkippedSegments(plan, partition_index, options), plan.version, after};
+  if (plan.HasUndoneOffsets()) {
+    const std::optional<RollbackDecision>& decision = options.rollback_decision;
+    if (!decision || decision->version > plan.version) return MakeRollbackError(context);
+    // The cluster thus refuses to apply the decision to a later rollback.
+    checked.no_rollback_after = decision->version;
+    RETURN_IF_ERROR(CheckReplayIsExact(checked.segments, plan, partition));
+  }
+  RETURN_IF_ERROR(CheckRetained(checked.segments, before.begin, partition));
+  return checked;
+}
+
+Status MakeRollbackError(IngestContext& context) {
+  const std::string& topic = context.options.topic;
+  ASSIGN_OR_RETURN(const int32_t partition_count, context.brokers.FetchPartitionCount(topic));
+  std::vector<std::string> ranges;
+  uint64_t version = UINT64_MAX;
+  for (int32_t index = 0; index < partition_count; ++index) {
+    ASSIGN_OR_RETURN(const PartitionPlan plan, context.record.FetchPlan(index));
+    version = std::min(version, plan.version);
+    for (const Segment& segment : plan.segments) {
+      if (segment.generation > 0) ranges.push_back(FormatOffsets(topic, index, segment.offsets));
+    }
+  }
+  if (ranges.empty()) return absl::UnavailableError("the undone offsets have changed");
+  return MakeError(StatusCode::kDataLoss,
+                   "a rollback has undone the offsets {0}. To learn them again, give "
+                   "--replay-undone {1}, and --skip-offsets for each bad range. To continue "
+                   "without them, give --skip-undone {1}",
+                   fmt::join(ranges, " "), version);
+}
+
+}  // namespace neurocut::tools::ingest

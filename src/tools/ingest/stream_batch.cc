@@ -1,0 +1,55 @@
+#include "tools/ingest/stream_batch.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace neurocut::tools::ingest {
+
+std::string StreamBatch::MakeRequestBody(const std::string& producer_id) const {
+  // With max_step_rows 1, pipelined batches of a partition never share a step.
+  std::string body =
+      fmt::format(R"({{"producer_id":"{}","sequence":{},"last_sequence":{},"no_rollback_after":{},)"
+                  R"("max_step_rows":1,"transactions":[)",
+                  producer_id, segment.offsets.begin, segment.offsets.end - 1, no_rollback_after);
+  std::string labels = R"(],"labels":[)";
+  size_t size = body.size() + labels.size() + 2;
+  for (const StreamRow& row : rows) size += row.transaction.json.size() + 3;
+  body.reserve(size);
+  for (const StreamRow& row : rows) {
+    const std::string_view separator = &row == rows.data() ? "" : ",";
+    body.append(separator).append(row.transaction.json);
+    labels.append(separator).push_back(row.transaction.label ? '1' : '0');
+  }
+  body.append(labels).append("]}");
+  return body;
+}
+
+StreamBatch StreamBatch::SplitOffSecondHalf() {
+  NEUROCUT_CHECK(rows.size() >= 2);
+  const auto middle = rows.begin() + rows.size() / 2;
+  StreamBatch second{partition_index, segment, no_rollback_after};
+  segment.offsets.end = second.segment.offsets.begin = middle->message.offset();
+  second.rows.assign(std::move_iterator(middle), std::move_iterator(rows.end()));
+  rows.erase(middle, rows.end());
+  return second;
+}
+
+void StreamBatch::AddToCounts(IngestCounts& counts) const {
+  counts.empty_messages += empty_message_count;
+  counts.skipped_offsets += skipped_offset_count;
+  for (const StreamRow& row : rows) {
+    const Transaction& transaction = row.transaction;
+    ++counts.learned_rows[transaction.label];
+    counts.joined_rows += transaction.has_joined_label ? 1 : 0;
+    if (!transaction.served_score) continue;
+    constexpr double kMinProbability = 1e-7;
+    const double score = *transaction.served_score;
+    ServedScoreCounts& served = counts.served_scores[transaction.label];
+    ++served.row_counts[std::ranges::lower_bound(kScoreBounds, score) - kScoreBounds.begin()];
+    served.score_sum += score;
+    served.log_loss_sum -=
+        std::log(std::max(transaction.label ? score : 1 - score, kMinProbability));
+  }
+}
+
+}  // namespace neurocut::tools::ingest

@@ -1,0 +1,179 @@
+#include "tools/ingest/stream_record.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <array>
+
+#include "api/http/json_text.h"
+#include "base/bytes.h"
+#include "base/error_name.h"
+#include "base/hash128.h"
+
+namespace neurocut::tools::ingest {
+namespace {
+
+constexpr std::string_view kNewStreamAdvice =
+    "If its messages are new, give another --stream-name. If some were learned already, also give "
+    "--start-time";
+
+// The metadata of a "first" producer. Stored, so it must never change.
+struct MessageFingerprint {
+  int64_t offset = 0;
+  int64_t timestamp_ms = 0;
+  uint64_t key_hash = 0;
+
+  bool operator==(const MessageFingerprint&) const = default;
+};
+
+// It omits the value, which a broker may remove from a message that it keeps.
+MessageFingerprint ComputeFingerprint(const KafkaMessage& message) {
+  return {message.offset(), message.timestamp_ms(), HashBytes128(message.key()).low};
+}
+
+OffsetRanges ConvertRanges(const std::vector<ProducerDescription::Range>& sequences) {
+  OffsetRanges ranges;
+  for (const auto [first, last] : sequences) {
+    ranges.push_back({static_cast<int64_t>(first),
+                      static_cast<int64_t>(std::min<uint64_t>(last + 1, kUnboundedOffset - 1))});
+  }
+  return ranges;
+}
+
+bool HasUndoneRanges(const ProducerDescription& producer) {
+  return !producer.undone_ranges.empty() || !producer.possibly_undone_ranges.empty();
+}
+
+}  // namespace
+
+bool IsTransient(const Status& error) {
+  return IsRetryable(error) || error.code() == kTrainingPaused ||
+         GetErrorName(error) == kLabelRunExceeded;
+}
+
+PartitionPlan PlanPartition(int64_t start_offset,
+                            const std::vector<ProducerDescription>& generations) {
+  NEUROCUT_CHECK(!HasUndoneRanges(generations.back()));
+  PartitionPlan plan{.version = generations.front().version};
+  OffsetRanges lacking = {{start_offset, kUnboundedOffset}};
+  for (uint32_t generation = 0; generation < generations.size(); ++generation) {
+    const ProducerDescription& producer = generations[generation];
+    for (const OffsetRange range : SubtractRanges(lacking, ConvertRanges(producer.ranges))) {
+      plan.segments.push_back({range, generation});
+    }
+    OffsetRanges undone = ConvertRanges(producer.undone_ranges);
+    for (const OffsetRange range : ConvertRanges(producer.possibly_undone_ranges)) {
+      undone.push_back(range);
+      plan.uncertain_offsets.push_back(range);
+    }
+    lacking = IntersectRanges(lacking, undone);
+  }
+  std::ranges::sort(plan.segments, {}, &Segment::GetOrder);
+  return plan;
+}
+
+Status StreamRecord::CheckBrokerCluster() {
+  ASSIGN_OR_RETURN(const int32_t partition_count, brokers_.FetchPartitionCount(options_.topic));
+  const std::string cluster_id = brokers_.GetClusterId();
+  const std::string metadata(ViewBytes(std::array{HashBytes128(cluster_id)}));
+  const std::string producer_id = "kafka:" + options_.stream_name;
+  ASSIGN_OR_RETURN(ProducerDescription stream, FetchProducer(producer_id));
+  if (stream.ranges.empty()) {
+    // Once the stream exists, every deleted offset that it lacks is a loss.
+    for (int32_t index = 0; index < partition_count; ++index) {
+      ASSIGN_OR_RETURN(const OffsetRange retained,
+                       brokers_.FetchRetainedOffsets({options_.topic, index}));
+      if (retained.begin == 0) continue;
+      RETURN_IF_ERROR(CreateProducer(GetProducerId(index, 0) + ":start", retained.begin - 1, ""));
+    }
+    RETURN_IF_ERROR(CreateProducer(producer_id, partition_count - 1, metadata));
+    ASSIGN_OR_RETURN(stream, FetchProducer(producer_id));
+  }
+  if (stream.metadata != metadata) {
+    return MakeError(StatusCode::kDataLoss,
+                     "the stream {} began on another broker cluster than {}, so its offsets do not "
+                     "apply to this topic. {}",
+                     options_.stream_name, api::QuoteExcerpt(cluster_id), kNewStreamAdvice);
+  }
+  if (const uint64_t last_index = stream.ranges.front().last;
+      last_index >= static_cast<uint64_t>(partition_count)) {
+    return MakeRecreatedError({options_.topic, partition_count}, "no longer exists");
+  }
+  return OkStatus();
+}
+
+StatusOr<bool> StreamRecord::CheckPartitionIdentity(const TopicPartition& partition) {
+  const std::string producer_id =
+      fmt::format("kafka:{}:{}{}:first", options_.stream_name,
+                  partition.topic == options_.topic ? "" : "labels:", partition.index);
+  ASSIGN_OR_RETURN(ProducerDescription producer, FetchProducer(producer_id));
+  if (producer.ranges.empty()) {
+    ASSIGN_OR_RETURN(const OffsetRange retained, brokers_.FetchRetainedOffsets(partition));
+    if (retained.begin >= retained.end) return false;
+    ASSIGN_OR_RETURN(const auto messages, brokers_.FetchMessages(partition, retained.begin, 1));
+    if (messages.empty()) return false;
+    const std::array fingerprint = {ComputeFingerprint(messages.front())};
+    RETURN_IF_ERROR(CreateProducer(producer_id, 0, ViewBytes(fingerprint)));
+    ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
+    if (producer.metadata == ViewBytes(fingerprint)) return true;
+  }
+  const auto expected = ByteReader(producer.metadata).ReadValue<MessageFingerprint>();
+  ASSIGN_OR_RETURN(const OffsetRange retained, brokers_.FetchRetainedOffsets(partition));
+  if (expected.offset >= retained.end) {
+    return MakeRecreatedError(partition, fmt::format("ends before offset {}", expected.offset));
+  }
+  // Retention or compaction may have removed the message.
+  if (expected.offset < retained.begin) return true;
+  ASSIGN_OR_RETURN(const auto messages, brokers_.FetchMessages(partition, expected.offset, 1));
+  if (messages.empty() || messages.front().offset() > expected.offset ||
+      ComputeFingerprint(messages.front()) == expected) {
+    return true;
+  }
+  return MakeRecreatedError(partition,
+                            fmt::format("has another message at offset {}", expected.offset));
+}
+
+StatusOr<PartitionPlan> StreamRecord::FetchPlan(int32_t partition_index) {
+  ASSIGN_OR_RETURN(const ProducerDescription start,
+                   FetchProducer(GetProducerId(partition_index, 0) + ":start"));
+  std::vector<ProducerDescription> generations;
+  do {
+    const std::string producer_id = GetProducerId(partition_index, generations.size());
+    ASSIGN_OR_RETURN(generations.emplace_back(), FetchProducer(producer_id));
+  } while (HasUndoneRanges(generations.back()));
+  return PlanPartition(start.ranges.empty() ? 0 : ConvertRanges(start.ranges).front().end,
+                       generations);
+}
+
+std::string StreamRecord::GetProducerId(int32_t partition_index, uint32_t generation) const {
+  return fmt::format("kafka:{}:{}{}", options_.stream_name, partition_index,
+                     generation == 0 ? "" : fmt::format(":{}", generation));
+}
+
+Status StreamRecord::MakeRecreatedError(const TopicPartition& partition,
+                                        std::string_view evidence) const {
+  return MakeError(StatusCode::kDataLoss,
+                   "the topic {} was recreated or truncated, or is not the one that the stream {} "
+                   "began with: its partition {} {}. {}",
+                   partition.topic, options_.stream_name, partition.index, evidence,
+                   kNewStreamAdvice);
+}
+
+StatusOr<ProducerDescription> StreamRecord::FetchProducer(const std::string& producer_id) {
+  ASSIGN_OR_RETURN(auto producers, FetchProducers(client_, std::span(&producer_id, 1)));
+  return std::move(producers.front());
+}
+
+Status StreamRecord::CreateProducer(const std::string& producer_id, int64_t last_sequence,
+                                    std::string_view metadata) {
+  std::string body = fmt::format(R"({{"producer_id":"{}","sequence":0,"last_sequence":{})",
+                                 producer_id, last_sequence);
+  if (!metadata.empty()) {
+    body += fmt::format(R"(,"producer_metadata":"{}")",
+                        absl::BytesToHexString({metadata.data(), metadata.size()}));
+  }
+  const Status status = client_.Post("/v1/train", body + "}").status();
+  return absl::IsAlreadyExists(status) ? OkStatus() : status;
+}
+
+}  // namespace neurocut::tools::ingest

@@ -1,0 +1,77 @@
+// What the neurocut cluster records about a stream, in the producers "kafka:NAME:...".
+//
+//   kafka:NAME                   Its metadata identifies the broker cluster.
+//   kafka:NAME:P:start           Claims the offsets that were deleted before the stream began.
+//   kafka:NAME:P:first           Its metadata identifies the partition by an early message.
+//   kafka:NAME:labels:P:first    The same for a partition of the labels topic.
+//   kafka:NAME:P                 Generation 0: the offsets are its sequences.
+//   kafka:NAME:P:G               Generation G: offsets that rollbacks have undone in all before it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tools/client/blocking_client.h"
+#include "tools/file_training/cluster_queries.h"
+#include "tools/ingest/broker_queries.h"
+
+namespace neurocut::tools::ingest {
+
+// Consecutive offsets that the model lacks.
+struct Segment {
+  OffsetRange offsets;
+  uint32_t generation = 0;  // The first that has not used them. Above 0 after a rollback.
+  bool is_skipped = false;
+
+  bool operator==(const Segment&) const = default;
+  // Undone offsets are learned first.
+  std::pair<bool, int64_t> GetOrder() const { return {generation == 0, offsets.begin}; }
+};
+
+struct PartitionPlan {
+  bool HasUndoneOffsets() const { return segments.front().generation > 0; }
+
+  uint64_t version = 0;            // The plan holds until a rollback has a higher version.
+  std::vector<Segment> segments;   // In order. The last is unbounded.
+  OffsetRanges uncertain_offsets;  // Undone ones that the model may still have.
+};
+
+// Returns the offsets from `start_offset` on that no generation holds. `generations` must end with
+// one that has no undone offsets.
+PartitionPlan PlanPartition(int64_t start_offset,
+                            const std::vector<ProducerDescription>& generations);
+
+// Errors are transient if IsTransient says so. Not thread-safe.
+class StreamRecord {
+ public:
+  // The arguments must outlive this object.
+  StreamRecord(const IngestOptions& options, BlockingClient& client, BrokerQueries& brokers)
+      : options_(options), client_(client), brokers_(brokers) {}
+
+  // Records a new stream. For a known one, fails if the brokers belong to another cluster.
+  Status CheckBrokerCluster();
+  // Fails if `partition` is not the one that the stream began with. Returns false if it has had no
+  // message to identify it by.
+  StatusOr<bool> CheckPartitionIdentity(const TopicPartition& partition);
+  StatusOr<PartitionPlan> FetchPlan(int32_t partition_index);
+
+  std::string GetProducerId(int32_t partition_index, uint32_t generation) const;
+  Status MakeRecreatedError(const TopicPartition& partition, std::string_view evidence) const;
+
+ private:
+  StatusOr<ProducerDescription> FetchProducer(const std::string& producer_id);
+  // Creates the producer with a batch without rows, unless it exists.
+  Status CreateProducer(const std::string& producer_id, int64_t last_sequence,
+                        std::string_view metadata);
+
+  const IngestOptions& options_;
+  BlockingClient& client_;
+  BrokerQueries& brokers_;
+};
+
+// Whether the same action may succeed later, with no change of this process's options.
+bool IsTransient(const Status& error);
+
+}  // namespace neurocut::tools::ingest

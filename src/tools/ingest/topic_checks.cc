@@ -1,0 +1,115 @@
+#include "tools/ingest/topic_checks.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ctime>
+
+namespace neurocut::tools::ingest {
+namespace {
+
+constexpr int64_t kSampleSize = 500;
+constexpr size_t kMinMalformedCount = 10;
+
+Status CheckSkippedOffsets(IngestContext& context) {
+  for (const auto& [partition, range] : context.options.skipped_offsets) {
+    ASSIGN_OR_RETURN(const int32_t count, context.brokers.FetchPartitionCount(partition.topic));
+    StatusOr<OffsetRange> retained = OffsetRange();
+    if (partition.index < count) retained = context.brokers.FetchRetainedOffsets(partition);
+    RETURN_IF_ERROR(retained.status());
+    if (range.end <= retained->end) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--skip-offsets {} includes offsets that do not exist yet",
+                     FormatOffsets(partition.topic, partition.index, range));
+  }
+  return OkStatus();
+}
+
+Status CheckRetention(IngestContext& context, const std::string& topic) {
+  const IngestOptions& options = context.options;
+  const StatusOr<std::optional<int64_t>> seconds = context.brokers.FetchRetentionSeconds(topic);
+  if (!seconds.ok()) {
+    // The right to read a topic does not include its settings. A loss is still found when it
+    // occurs.
+    options.on_note(fmt::format("Warning: {}. Check that it exceeds --label-delay",
+                                GetMessage(seconds.status())));
+    return OkStatus();
+  }
+  if (seconds->value_or(INT64_MAX) > options.label_delay_seconds) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the topic {} retains messages for {} s, which does not exceed the "
+                   "--label-delay of {} s; raise its retention.ms",
+                   topic, **seconds, options.label_delay_seconds);
+}
+
+// Returns whether `message` is a row or a label, or else why it is malformed.
+StatusOr<bool> ParseSampledMessage(IngestContext& context, const KafkaMessage& message) {
+  const TopicPartition partition = message.GetPartition();
+  const OffsetRanges offsets = {{message.offset(), message.offset() + 1}};
+  if (IsEmptyMessage(message.value()) ||
+      SubtractRanges(offsets, context.options.GetSkippedOffsets(partition)).empty()) {
+    return false;
+  }
+  MessageParser& parser = context.parsers.parser();
+  const int64_t now = std::time(nullptr);
+  if (partition.topic == context.options.topic) {
+    RETURN_IF_ERROR(parser.ParseTransaction(message.value(), message.timestamp_ms(), now).status());
+    return true;
+  }
+  ASSIGN_OR_RETURN(const LabelEvent event,
+                   parser.ParseLabelEvent(message.value(), message.timestamp_ms(), now));
+  return event.id.has_value();
+}
+
+// A misspelled option must not move a whole topic to the dead-letter topic.
+Status CheckSample(IngestContext& context, const std::string& topic) {
+  ASSIGN_OR_RETURN(const int32_t partition_count, context.brokers.FetchPartitionCount(topic));
+  size_t malformed_count = 0;
+  Status first_error;
+  for (TopicPartition partition{topic}; partition.index < partition_count; ++partition.index) {
+    ASSIGN_OR_RETURN(const OffsetRange retained, context.brokers.FetchRetainedOffsets(partition));
+    // The oldest messages, and then the newest.
+    for (int64_t offset = retained.begin; offset < retained.end;
+         offset = std::max(offset + kSampleSize, retained.end - kSampleSize)) {
+      ASSIGN_OR_RETURN(const auto messages,
+                       context.brokers.FetchMessages(partition, offset, kSampleSize));
+      bool has_valid_message = false;
+      for (const KafkaMessage& message : messages) {
+        const StatusOr<bool> is_valid = ParseSampledMessage(context, message);
+        has_valid_message |= is_valid.value_or(false);
+        malformed_count += is_valid.ok() ? 0 : 1;
+        first_error.Update(is_valid.status());
+      }
+      if (!has_valid_message) continue;
+      const std::vector<std::string> fields = context.parsers.parser().ListMissingFields();
+      if (topic == context.options.topic && !fields.empty()) {
+        context.options.on_note(fmt::format("Warning: no sampled message has the model's fields {}",
+                                            fmt::join(fields, ", ")));
+      }
+      return OkStatus();
+    }
+  }
+  if (malformed_count < kMinMalformedCount) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "all {} sampled messages of the topic {} are malformed; the first: {}. Correct "
+                   "the options, or name those messages with --skip-offsets",
+                   malformed_count, topic, GetMessage(first_error));
+}
+
+}  // namespace
+
+Status CheckTopics(IngestContext& context) {
+  const IngestOptions& options = context.options;
+  RETURN_IF_ERROR(CheckSample(context, options.topic));
+  if (!options.dead_letter_topic.empty()) {
+    RETURN_IF_ERROR(context.brokers.FetchPartitionCount(options.dead_letter_topic).status());
+  }
+  if (options.has_label_join()) {
+    RETURN_IF_ERROR(CheckSample(context, options.labels_topic));
+    RETURN_IF_ERROR(CheckRetention(context, options.topic));
+    RETURN_IF_ERROR(CheckRetention(context, options.labels_topic));
+  }
+  return CheckSkippedOffsets(context);
+}
+
+}  // namespace neurocut::tools::ingest

@@ -1,0 +1,185 @@
+"""The join of late labels (docs/kafka.md, "Late labels")."""
+
+import math
+import re
+import shutil
+
+import pytest
+from harness.kafka_broker import Partition
+
+START = 1_700_000_000
+DAY = 86_400
+
+
+@pytest.fixture
+def join(stream, tmp_path):
+    stream.options |= {
+        "labels_topic": "chargebacks",
+        "id_field": "id",
+        "time_field": "time",
+        "label_delay": "7d",
+        "default_label": 0,
+        "label_directory": tmp_path / "labels",
+    }
+    return stream
+
+
+def append_payments(stream, partition, day, row_count, **fields):
+    """Returns the rows with their true labels, which the messages lack."""
+    rows = stream.rows.create_rows(row_count, is_expected=False)
+    time = START + day * DAY
+    partition.append_values({"key": r["key"], "id": r["key"], "time": time} | fields for r in rows)
+    return rows
+
+
+def append_labels(partition, day, rows):
+    time = START + day * DAY
+    partition.append_values({"id": r["key"], "fraud": r["fraud"], "time": time} for r in rows)
+
+
+def append_heartbeat(partition, day):
+    partition.append_values([{"time": START + day * DAY}])
+
+
+def select_frauds(rows):
+    return [row for row in rows if row["fraud"]]
+
+
+def test_stalled_labels_partition_stops_training(join):
+    (payments,) = join.broker.create_topic("payments")
+    labels = join.broker.create_topic("chargebacks", 2)
+    early = append_payments(join, payments, 0, 100, score=0.25)
+    later = append_payments(join, payments, 5, 100)
+    append_heartbeat(labels[0], 100)
+    assert "chargebacks:1 has no label or heartbeat\n" in join.run_ingest()
+    append_labels(labels[1], 7, select_frauds(early))
+    assert "chargebacks:1 has no label or heartbeat after 2023-11-21T22:13:20" in join.run_ingest()
+    join.check_model()
+
+    append_heartbeat(labels[1], 8)
+    ingest = join.start_ingest(score_field="score")
+    fraud_count = len(select_frauds(early))
+    ingest.wait_for_metric('rows_total{label="0"}', 100 - fraud_count)
+    join.rows.expect_rows(early)
+    join.check_model()
+    append_labels(labels[1], 9, [early[0] | {"fraud": 1}])
+    ingest.wait_for_metric("late_labels_total", 1)
+    metrics = ingest.fetch_metrics()
+    assert metrics["joined_rows_total"] == metrics['rows_total{label="1"}'] == fraud_count > 0
+    assert metrics['lag_offsets{topic="payments",partition="0"}'] == 100
+    assert metrics['served_score_bucket{label="1",le="0.2"}'] == 0
+    assert metrics['served_score_bucket{label="1",le="0.3"}'] == fraud_count
+    log_loss = -fraud_count * math.log(0.25) - (100 - fraud_count) * math.log(0.75)
+    assert metrics["served_log_loss_total"] == pytest.approx(log_loss)
+
+    # An added partition has labels that the others know nothing of.
+    labels.append(Partition())
+    append_heartbeat(labels[1], 100)
+    ingest.wait_for_metric('label_time_seconds{topic="chargebacks",partition="2"}', 0)
+    append_labels(labels[2], 10, select_frauds(later))
+    append_heartbeat(labels[2], 100)
+    join.wait_for_applied_rows(200)
+    join.rows.expect_rows(later)
+    join.check_model()
+
+
+def test_last_label_counts_after_a_kill_and_with_a_rebuilt_table(join, tmp_path):
+    (payments,) = join.broker.create_topic("payments")
+    first, second = join.broker.create_topic("chargebacks", 2)
+    rounds = [append_payments(join, payments, 10 * index, 30) for index in range(4)]
+    for rows in rounds:
+        inverted = [row | {"fraud": 1 - row["fraud"]} for row in rows]
+        append_labels(first, 2, rows[:10] + inverted[10:20])
+        append_labels(first, 2, rows[10:20])
+        append_labels(first, 1, inverted[20:])
+        append_labels(second, 1, inverted[:10])
+        append_labels(second, 2, rows[20:])
+
+    def close_round(index):
+        for partition in first, second:
+            append_heartbeat(partition, 10 * index + 8)
+        join.rows.expect_rows(rounds[index])
+
+    close_round(0)
+    ingest = join.start_ingest()
+    join.wait_for_applied_rows(30)
+    ingest.stop()
+    close_round(1)
+    join.run_ingest()
+    close_round(2)
+    (table,) = (tmp_path / "labels").glob("*/table")
+    (table / "CURRENT").write_text("damaged")
+    assert "240 labels read" in join.run_ingest()
+    assert "labels read" not in join.run_ingest()
+    close_round(3)
+    shutil.rmtree(tmp_path / "labels")
+    join.run_ingest()
+    join.check_model()
+
+
+def test_kafka_timestamps_and_spellings_of_ids_and_labels(join):
+    join.options |= {"time_field": None, "label_delay": "90s", "positive": "yes", "negative": "no"}
+    (payments,) = join.broker.create_topic("payments")
+    (labels,) = join.broker.create_topic("chargebacks")
+    keys = [row["key"] for row in join.rows.create_rows(3)]
+    payments.append_values([{"key": key, "id": 40 + i} for i, key in enumerate(keys)], START)
+    labels.append_values([{"id": "40", "fraud": "YES"}, {"id": 41.0, "fraud": "yes"}], START + 90)
+    assert "Learned 0 rows" in join.run_ingest()
+    labels.append_values([{}], START + 91)
+    join.run_ingest()
+    join.rows.expected_labels = dict(zip(keys, [1, 1, 0], strict=True))
+    join.check_model()
+
+
+def test_malformed_labels_close_no_window(join):
+    (payments,) = join.broker.create_topic("payments")
+    (labels,) = join.broker.create_topic("chargebacks")
+    (dead_letters,) = join.broker.create_topic("dead")
+    rows = append_payments(join, payments, 0, 20)
+    append_labels(labels, 1, select_frauds(rows))
+    offset = labels.end_offset
+    misspelled = {"payment": "k1", "chargeback": 1, "time": START + 9 * DAY}
+    labels.append_values([misspelled, {"time": "2100-01-01"}, {"id": "k1", "time": START}])
+    assert f"--skip-offsets chargebacks:0:{offset}\n" in join.run_ingest(exit_status=1)
+    assert "Learned 0 rows" in join.run_ingest(dead_letter_topic="dead")
+    causes = [headers["neurocut.cause"] for _, _, headers in dead_letters.list_records()]
+    assert causes == [
+        'the id field "id" is missing',
+        "the event time 2100-01-01T00:00:00 is in the future",
+        'the label field "fraud" is missing',
+    ]
+
+    labels.append_values(200 * [misspelled])
+    append_heartbeat(labels, 9)
+    for _ in range(2):
+        assert "consecutive labels" in join.run_ingest(dead_letter_topic="dead", exit_status=1)
+    join.check_model()
+    join.run_ingest(skip_offsets=f"chargebacks:0:{offset}-{offset + 202}")
+    join.rows.expect_rows(rows)
+    join.check_model()
+
+
+def test_labels_that_retention_has_deleted_teach_no_negatives(join):
+    (payments,) = join.broker.create_topic("payments", retention_ms=7 * DAY * 1000)
+    (labels,) = join.broker.create_topic("chargebacks", retention_ms=DAY * 1000)
+    for topic in "payments", "chargebacks":
+        assert f"the topic {topic} retains messages for" in join.run_ingest(exit_status=1)
+        join.broker.settings[topic]["retention.ms"] = 8 * DAY * 1000
+
+    append_labels(labels, 1, select_frauds(append_payments(join, payments, 0, 20)))
+    labels.start_offset = labels.end_offset
+    append_heartbeat(labels, 2)
+    rows = append_payments(join, payments, 3, 20)
+    append_labels(labels, 20, select_frauds(rows))
+    output = join.run_ingest(exit_status=1)
+    join.check_model()
+    start_time = re.search(r"retention may have deleted labels .* --start-time (\S+)", output)[1]
+    assert "20 skipped offsets" in join.run_ingest(start_time=start_time)
+    join.rows.expect_rows(rows)
+
+    append_payments(join, payments, 4, 20)
+    (labels,) = join.broker.create_topic("chargebacks")
+    for _ in range(50):
+        labels.append_values([{"time": START + 30 * DAY}], timestamp=START)
+    assert "the topic chargebacks was recreated" in join.run_ingest(exit_status=1)
+    join.check_model()
