@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures the throughput and the memory of one `neurocut ingest` process (docs/kafka.md).
+"""Measures the throughput and the memory of one `neurocut ingest` process (docs/ingest.md).
 
 The scripted broker of the tests serves generated messages, so that a topic needs no memory.
 NEUROCUT_BINARY names the binary (default: build/bin/neurocut).

@@ -23,8 +23,9 @@ constexpr size_t kMaxTopicBytes = 249;
 constexpr auto kReservedProperties = std::to_array<std::string_view>(
     {"acks", "auto.commit.enable", "auto.offset.reset", "bootstrap.servers",
      "delivery.report.only.error", "enable.auto.commit", "enable.auto.offset.store",
-     "enable.partition.eof", "group.id", "isolation.level", "metadata.broker.list",
-     "partition.assignment.strategy", "request.required.acks", "transactional.id"});
+     "enable.partition.eof", "group.id", "isolation.level", "log.connection.close",
+     "metadata.broker.list", "partition.assignment.strategy", "request.required.acks",
+     "transactional.id"});
 
 Status CheckName(std::string_view option, std::string_view name, size_t max_size) {
   const auto is_valid = [](char byte) {

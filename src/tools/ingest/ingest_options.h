@@ -1,4 +1,4 @@
-// The options of `neurocut ingest`. docs/commands.md describes them.
+// The options of `neurocut ingest`. docs/ingest.md describes them.
 #pragma once
 
 #include <cstdint>

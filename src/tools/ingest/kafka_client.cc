@@ -68,10 +68,11 @@ Status KafkaClient::MakeRequestError(std::string_view context, rd_kafka_resp_err
 }
 
 void KafkaClient::RecordError(rd_kafka_t* /*handle*/, int code, const char* reason, void* client) {
-  if (code == RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN) return;  // It follows the error with the cause.
   KafkaClient& self = *static_cast<KafkaClient*>(client);
   ++self.error_count_;
-  self.last_error_ = reason;
+  // That code follows the error with the cause.
+  if (code != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN || self.last_error_.empty())
+    self.last_error_ = reason;
 }
 
 }  // namespace neurocut::tools::ingest

@@ -19,7 +19,13 @@ constexpr size_t kMaxDeadLettersPerBatch = 1000;
 Status PartitionFeed::UpdatePlan(TimePoint now) {
   // A plan would not include the batches that are not yet applied.
   if (in_flight_count_ > 0 || !unsent_batches_.empty() || now < retry_time_) return OkStatus();
-  if (segments_.empty()) return CloseAfterError(OpenFeed());
+  if (segments_.empty()) {
+    const TimePoint start_time = BootClock::now();
+    RETURN_IF_ERROR(CloseAfterError(OpenFeed()));
+    // An unreachable leader blocks this thread until a timeout, so the others get as much time.
+    if (segments_.empty()) retry_time_ += BootClock::now() - start_time;
+    return OkStatus();
+  }
   if (now < plan_time_ + kIdleCheckInterval) return OkStatus();
   plan_time_ = now;
   transient_error_ = CheckIdlePlan();

@@ -1,4 +1,4 @@
-// Trains on a Kafka topic, each valid message exactly once. See docs/kafka.md.
+// Trains on a Kafka topic, each valid message exactly once. See docs/ingest.md.
 #pragma once
 
 #include <string>

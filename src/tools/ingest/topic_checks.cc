@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <thread>
 
 namespace neurocut::tools::ingest {
 namespace {
@@ -96,20 +97,32 @@ Status CheckSample(IngestContext& context, const std::string& topic) {
                    malformed_count, topic, GetMessage(first_error));
 }
 
-}  // namespace
-
-Status CheckTopics(IngestContext& context) {
+Status CheckContents(IngestContext& context) {
   const IngestOptions& options = context.options;
   RETURN_IF_ERROR(CheckSample(context, options.topic));
-  if (!options.dead_letter_topic.empty()) {
-    RETURN_IF_ERROR(context.brokers.FetchPartitionCount(options.dead_letter_topic).status());
-  }
   if (options.has_label_join()) {
     RETURN_IF_ERROR(CheckSample(context, options.labels_topic));
     RETURN_IF_ERROR(CheckRetention(context, options.topic));
     RETURN_IF_ERROR(CheckRetention(context, options.labels_topic));
   }
   return CheckSkippedOffsets(context);
+}
+
+}  // namespace
+
+Status CheckTopics(IngestContext& context) {
+  const IngestOptions& options = context.options;
+  for (const std::string& topic :
+       {options.topic, options.labels_topic, options.dead_letter_topic}) {
+    if (!topic.empty()) RETURN_IF_ERROR(context.brokers.FetchPartitionCount(topic).status());
+  }
+  // The options name reachable topics, so a failure of one broker is awaited.
+  while (true) {
+    Status status = CheckContents(context);
+    if (!IsTransient(status) || options.is_stop_requested()) return status;
+    options.on_note(fmt::format("Retrying: {}", GetMessage(status)));
+    std::this_thread::sleep_for(kRetryDelay);
+  }
 }
 
 }  // namespace neurocut::tools::ingest

@@ -89,7 +89,13 @@ def test_each_valid_message_is_learned_once_under_faults(create_stream, tmp_path
     cluster, archive = stream.cluster, tmp_path / "archive"
     cluster.run_client("archive", archive)
     run = FaultRun(stream)
-    faults = run.kill_ingest, run.pause_ingest, run.kill_node, run.rebalance_group, run.restart_broker
+    faults = (
+        run.kill_ingest,
+        run.pause_ingest,
+        run.kill_node,
+        run.rebalance_group,
+        run.restart_broker,
+    )
     for index in range(FAULT_COUNT):
         run.produce_messages()
         run.wait_for_progress()

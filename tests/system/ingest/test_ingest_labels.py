@@ -1,4 +1,4 @@
-"""The join of late labels (docs/kafka.md, "Late labels")."""
+"""The join of late labels (docs/ingest.md, "Late labels")."""
 
 import math
 import re

@@ -1,4 +1,4 @@
-"""What `neurocut ingest` does with the messages and offsets of a topic (docs/kafka.md)."""
+"""What `neurocut ingest` does with the messages and offsets of a topic (docs/ingest.md)."""
 
 import json
 import re
@@ -8,7 +8,7 @@ import subprocess
 
 from harness.ingest import ROW_TRACKING_MODEL
 from harness.kafka_broker import Partition, ScriptedBroker
-from harness.processes import wait_until
+from harness.processes import is_stopped, wait_until
 
 MALFORMED_VALUES = {
     b"not json": "JSON",
@@ -173,9 +173,11 @@ def test_recreated_topic_and_other_broker_cluster_stop_ingest(stream):
     longer = [Partition(), Partition()]
     new_rows = stream.rows.create_rows(30, is_expected=False)
     longer[0].append_values(new_rows)
+    ingest.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: is_stopped(ingest.process.pid), "ingest is paused")
     broker.close_connections()
     broker.topics["payments"] = longer
-    broker.close_connections()
+    ingest.process.send_signal(signal.SIGCONT)
     assert re.search("recreated.*another message at offset 0", ingest.wait_for_exit(1))
     broker.create_topic("payments", 2)
     assert re.search("recreated.*ends before", stream.run_ingest(exit_status=1))
@@ -248,7 +250,7 @@ def test_run_of_one_label_drops_no_row(create_stream):
     (partition,) = stream.broker.create_topic("payments")
     partition.append_values([row | {"fraud": 1} for row in stream.rows.create_rows(250)])
     assert "Learned 250 rows, 250 positive" in stream.run_ingest()
-    wait_until(lambda: stream.cluster.get_gateway().get_model_state()[1] == 250, "250 rows")
+    assert stream.cluster.get_gateway().get_model_state()[1] == 250
 
 
 def test_tls_and_sasl(create_stream, tmp_path):
