@@ -89,7 +89,9 @@ def compare_models(options: argparse.Namespace, directory: Path) -> None:
         second_half = table[len(table) // 2 :]
         for name, cluster in clusters.items():
             row_count = cluster.get_gateway().get_status()["applied_rows"]
-            print(name, row_count, "rows:", describe_scores(second_half[name], second_half["fraud"]))
+            print(
+                name, row_count, "rows:", describe_scores(second_half[name], second_half["fraud"])
+            )
 
 
 def main() -> None:
