@@ -6,9 +6,11 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "api/configuration_json.h"
 #include "api/guard_status.h"
 #include "api/http/json_reader.h"
 #include "api/request_builder.h"
+#include "base/bytes.h"
 
 namespace neurocut::api {
 namespace {
@@ -18,6 +20,7 @@ using Request = wire::AdminRequest;
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 constexpr size_t kMaxBodyBytes = 4096;
+constexpr size_t kMaxChangeBodyBytes = 256 << 10;
 constexpr size_t kMaxRequestIdBytes = 128;
 constexpr size_t kMaxFieldNameBytes = 128;  // Retained actions must fit the consensus register.
 constexpr uint64_t kMaxRetentionMegabytes = 1'000'000'000;
@@ -39,6 +42,7 @@ bool IsLimitKey(std::string_view key) {
 
 bool AcceptsKey(Request::Kind kind, std::string_view key) {
   if (key == "action" || key == "request_id" || key == "seen_version") return true;
+  if (key == "change") return kind == Request::CHANGE_NODES;
   if (key == "retain_mb") return kind == Request::SET_RETENTION;
   if (IsLimitKey(key)) return kind == Request::SET_RUN_LIMITS;
   if (key == "field") {
@@ -66,8 +70,8 @@ Status ReadKind(JsonValue& value, Request& request) {
   }
   return MakeError(kInvalid,
                    "action is {}; it must be pause, resume, create_snapshot, delete_snapshot, "
-                   "rollback, set_rates, set_retention, set_run_limits, suspend_required_fields or "
-                   "restore_required_fields",
+                   "rollback, set_rates, set_retention, set_run_limits, suspend_required_fields, "
+                   "restore_required_fields or change_nodes",
                    QuoteExcerpt(name));
 }
 
@@ -88,10 +92,22 @@ Status ReadRateMember(std::string_view key, JsonValue& value, wire::RateChange& 
   return OkStatus();
 }
 
+Status ReadChange(JsonValue& value, Request& request) {
+  simdjson::ondemand::object object;
+  std::string_view text;
+  if (value.get_object().get(object) || object.raw_json().get(text)) {
+    return MakeError(kInvalid, "change must be an object");
+  }
+  ASSIGN_OR_RETURN(*request.mutable_change(), ParseConfigurationChange(text));
+  request.set_change_hash(HashBytes(request.change().SerializeAsString()));
+  return OkStatus();
+}
+
 Status ReadMember(std::string_view key, JsonValue& value, runtime::AdminCall& call) {
   Request& request = call.request;
   if (key == "action") return ReadKind(value, request);
   if (key == "request_id") return ReadString(value, key, *request.mutable_request_id());
+  if (key == "change") return ReadChange(value, request);
   if (key == "producer_id") {
     RETURN_IF_ERROR(ReadString(value, key, *request.mutable_producer_id()));
     return ValidateProducerId(request.producer_id());
@@ -180,6 +196,7 @@ Json DescribeAction(const wire::AdminAction& action) {
                {"time", FormatTime(action.unix_time_ms())},
                {"request", DescribeRequest(action.request())}};
   if (action.has_snapshot_version()) json["snapshot_version"] = action.snapshot_version();
+  if (!action.changed_nodes().empty()) json["changed_nodes"] = action.changed_nodes();
   if (action.error_code() != 0) json["error"] = action.error();
   return json;
 }
@@ -212,9 +229,10 @@ Json DescribeRates(const wire::TrainingRates& rates) {
 }  // namespace
 
 StatusOr<runtime::AdminCall> ParseAdminRequest(std::string& body) {
-  if (body.size() > kMaxBodyBytes) {
+  if (const size_t limit = body.contains("\"change_nodes\"") ? kMaxChangeBodyBytes : kMaxBodyBytes;
+      body.size() > limit) {
     return MakeError(StatusCode::kOutOfRange, "the body has {} bytes; the limit is {}", body.size(),
-                     kMaxBodyBytes);
+                     limit);
   }
   runtime::AdminCall call;
   const Request& request = call.request;
@@ -241,6 +259,9 @@ StatusOr<runtime::AdminCall> ParseAdminRequest(std::string& body) {
   if (request.kind() == Request::SET_RETENTION && std::ranges::count(keys, "retain_mb") == 0) {
     return MakeError(kInvalid, "retain_mb is missing");
   }
+  if (request.kind() == Request::CHANGE_NODES && !request.has_change()) {
+    return MakeError(kInvalid, "change is missing");
+  }
   if (request.is_final() && !request.producer_id().empty()) {
     return MakeError(kInvalid, "a final pause takes no producer_id");
   }
@@ -264,6 +285,7 @@ void AppendAdminReply(const wire::AdminReply& reply, std::string& output) {
   json["guards"] = DescribeGuards(reply.guards());
   json["retain_mb"] = state.has_retention_megabytes() ? Json(state.retention_megabytes()) : Json();
   json["snapshot_budget_bytes"] = reply.snapshot_budget_bytes();
+  json["configuration"] = DescribeMessage(state.configuration());
   json["snapshots"] = Json::array();
   for (int index = 0; index < state.snapshots_size(); ++index) {
     json["snapshots"].push_back(DescribeSnapshot(state.snapshots(index), reply.snapshots(index)));

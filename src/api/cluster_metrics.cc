@@ -104,6 +104,17 @@ void AddHealthMetrics(const wire::ClusterReport& report, const runtime::Topology
                        replica_counts);
 }
 
+void AddConfigurationMetrics(const runtime::Topology& topology, Families& families) {
+  using enum runtime::NodeState;
+  AddValue("configuration_number", "Committed changes of the nodes.", topology.configuration_number,
+           families);
+  auto& counts = AddFamily("changing_nodes", "Nodes that are not active, by state.", families);
+  for (const runtime::NodeState state : {kJoining, kDraining, kLeaving, kMoving}) {
+    AddSeries(counts, std::ranges::count(topology.members, state, &runtime::Member::state),
+              {{"state", std::string(runtime::GetStateName(state))}});
+  }
+}
+
 void AddServerMetrics(const wire::ClusterReport& report, const runtime::Topology& topology,
                       Families& families) {
   const auto add_family = [&](std::string_view name, std::string help, auto get_value) {
@@ -158,6 +169,7 @@ void AppendClusterMetrics(const runtime::StatusReply& status, const runtime::Top
   AppendStepDelayMetrics(*status.report, topology, families);
   AppendProducerMetrics(*status.report, families);
   AddHealthMetrics(*status.report, topology, families);
+  AddConfigurationMetrics(topology, families);
   AddServerMetrics(*status.report, topology, families);
 }
 

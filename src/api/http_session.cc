@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/admin_json.h"
+#include "api/configuration_json.h"
 #include "api/data_metrics.h"
 #include "api/file_rows_parser.h"
 #include "api/guard_status.h"
@@ -203,6 +204,7 @@ Status HttpSession::StartOperation(Operation operation, HttpMessage& message) {
     pipeline_.StartExport(std::move(request));
   } else if (operation == Operation::kAdminAction) {
     ASSIGN_OR_RETURN(runtime::AdminCall call, ParseAdminRequest(message.body));
+    if (!server_.options.tls) RETURN_IF_ERROR(CheckLoopbackHosts(call.request.change()));
     pipeline_.StartAdminRequest(std::move(call));
   } else if (operation == Operation::kAdminState) {
     pipeline_.StartAdminRequest({});

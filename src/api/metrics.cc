@@ -172,7 +172,7 @@ std::string GatewayMetrics::Serialize(const runtime::StatusReply& status,
                                       const std::vector<MetricSample>& samples,
                                       Families families) const {
   std::ranges::move(state_->registry.Collect(), std::back_inserter(families));
-  AppendClusterMetrics(status, topology, now, families);
+  AppendClusterMetrics(status, status.topology ? *status.topology : topology, now, families);
   for (const MetricSample& sample : samples) AppendSample(sample, families);
   return prometheus::TextSerializer().Serialize(families);
 }

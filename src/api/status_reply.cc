@@ -23,6 +23,8 @@ Json DescribeNode(const wire::NodeReport& report, const NodeAssessment& assessme
   Json json = {{"name", topology.GetName(node)},
                {"role", runtime::GetRoleName(role)},
                {"health", GetHealthName(report.health())},
+               {"state", runtime::GetStateName(topology.GetState(node))},
+               {"awaited", report.awaited_change()},
                {"is_slow", assessment.is_slow},
                {"detail", assessment.detail},
                {"version", report.version()}};
@@ -71,10 +73,13 @@ void AddClusterReport(const wire::ClusterReport& report, const runtime::Topology
   json["mean_active_neurons"] =
       std::vector<double>(report.mean_active_neurons().begin(), report.mean_active_neurons().end());
   json["mean_visits_per_row"] = report.mean_visits_per_row();
+  json["repair"] = report.repair_detail();
   json["view_change_count"] = report.view_change_count();
   const std::vector<NodeAssessment> assessments = AssessNodes(report, topology);
   Json& nodes = json["nodes"] = Json::array();
   for (int index = 0; index < report.nodes_size(); ++index) {
+    // The gateway may know of a removal that the report precedes.
+    if (!topology.IsMember(NodeId(report.nodes(index).node()))) continue;
     nodes.push_back(DescribeNode(report.nodes(index), assessments[index], topology));
   }
 }
@@ -84,13 +89,14 @@ void AddClusterReport(const wire::ClusterReport& report, const runtime::Topology
 void AppendStatusReply(const runtime::StatusReply& reply, const HttpServerOptions& options,
                        std::span<const LatencyBucket> score_latencies, TimePoint now,
                        std::string& output) {
-  const runtime::Topology& topology = options.topology;
+  const runtime::Topology& topology = reply.topology ? *reply.topology : options.topology;
   Json json = {{"version", nullptr},
                {"version_age_ms", nullptr},
                {"digest", nullptr},
                {"applied_rows", nullptr},
                {"cluster_id", options.cluster_id},
                {"is_fresh", reply.CanScore(now)},
+               {"configuration", topology.configuration_number},
                {"partitions", topology.partition_count},
                {"replicas", topology.GetMinReplicaCount()},
                {"placement", DescribePlacement(topology)}};

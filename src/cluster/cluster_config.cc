@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/random.h"
 #include "consensus/etcd_options.h"
+#include "runtime/configuration.h"
 #include "transport/credentials.h"
 #include "transport/revocation_list.h"
 
@@ -51,7 +52,8 @@ Status ValidateCounts(const ClusterConfig& config) {
   if (config.CountNodes(runtime::Role::kGateway) == 0) {
     return MakeError(kInvalid, "a cluster needs at least one gateway");
   }
-  if (!std::ranges::is_sorted(config.nodes, {}, &NodeConfig::role)) {
+  if (config.configuration_number == 0 &&
+      !std::ranges::is_sorted(config.nodes, {}, &NodeConfig::role)) {
     return MakeError(kInvalid, "nodes must list the servers, then controllers, then gateways");
   }
   return OkStatus();
@@ -67,7 +69,7 @@ Status ValidatePartitions(const ClusterConfig& config) {
       return MakeError(kInvalid, "node {}: partition is {}; expected 0 to {}", node.name,
                        node.partition.value(), config.partition_count() - 1);
     }
-    has_server[node.partition.value()] = true;
+    if (node.state == runtime::NodeState::kActive) has_server[node.partition.value()] = true;
   }
   for (uint32_t index = 0; index < config.partition_count(); ++index) {
     if (!has_server[index]) return MakeError(kInvalid, "partition {} has no server", index);
@@ -79,16 +81,33 @@ Status ValidatePartitions(const ClusterConfig& config) {
   return OkStatus();
 }
 
+// Only the cluster changes these keys, so an error means that the file was edited.
+Status ValidateChanges(const ClusterConfig& config) {
+  bool is_valid = config.added_node_count < config.nodes.size();
+  for (size_t index = 0; is_valid && index < config.nodes.size(); ++index) {
+    const NodeConfig& node = config.nodes[index];
+    const bool is_changed = index + config.added_node_count >= config.nodes.size() ||
+                            node.state != runtime::NodeState::kActive;
+    is_valid = node.change_number <= config.configuration_number &&
+               (node.change_number != 0 ? node.role != runtime::Role::kController : !is_changed);
+  }
+  if (!is_valid) {
+    return MakeError(kInvalid,
+                     "configuration, added_nodes and the nodes' state and change disagree; only "
+                     "`neurocut cluster` may change the nodes");
+  }
+  if (config.configuration_number == 0) return OkStatus();
+  const ClusterConfig first_config = GetFirstConfig(config);
+  RETURN_IF_ERROR(ValidateCounts(first_config));
+  return ValidatePartitions(first_config);
+}
+
 std::vector<PartitionId> ListServerPartitions(const ClusterConfig& config) {
   std::vector<PartitionId> server_partitions;
   for (const NodeConfig& node : config.nodes) {
     if (node.role == runtime::Role::kServer) server_partitions.push_back(node.partition);
   }
   return server_partitions;
-}
-
-runtime::ReplicaGroups BuildReplicaGroups(const ClusterConfig& config) {
-  return runtime::ReplicaGroups(ListServerPartitions(config));
 }
 
 }  // namespace
@@ -104,15 +123,24 @@ std::vector<uint16_t> NodeConfig::ListPorts() const {
 }
 
 uint32_t ClusterConfig::CountNodes(runtime::Role role) const {
-  return std::ranges::count(nodes, role, &NodeConfig::role);
+  return std::ranges::count(ListPresentNodes(), role, &NodeConfig::role);
+}
+
+bool ClusterConfig::HasName(std::string_view name) const {
+  return std::ranges::count(ListPresentNodes(), name, &NodeConfig::name) != 0;
+}
+
+NodeId ClusterConfig::FindFirstId(NodeId node) const {
+  return NodeId(std::ranges::find(nodes, nodes[node.value()].name, &NodeConfig::name) -
+                nodes.begin());
 }
 
 StatusOr<NodeId> ClusterConfig::FindNode(std::string_view name) const {
-  const auto node = std::ranges::find(nodes, name, &NodeConfig::name);
-  if (node == nodes.end()) {
+  const auto node = std::ranges::find(nodes.rbegin(), nodes.rend(), name, &NodeConfig::name);
+  if (node == nodes.rend()) {
     return MakeError(StatusCode::kNotFound, "the cluster has no node named '{}'", name);
   }
-  return NodeId(node - nodes.begin());
+  return NodeId(nodes.rend() - node - 1);
 }
 
 std::string ClusterConfig::GetUrl(const NodeConfig& gateway) const {
@@ -123,7 +151,9 @@ std::string ClusterConfig::GetUrl(const NodeConfig& gateway) const {
 std::vector<std::string> ClusterConfig::ListUrls() const {
   std::vector<std::string> urls;
   for (const NodeConfig& node : nodes) {
-    if (node.role == runtime::Role::kGateway) urls.push_back(GetUrl(node));
+    if (node.role == runtime::Role::kGateway && node.state < runtime::NodeState::kDraining) {
+      urls.push_back(GetUrl(node));
+    }
   }
   return urls;
 }
@@ -158,9 +188,15 @@ void SetPlacement(const plan::Placement& placement, const std::string& host,
     nodes.push_back(MakeNode(runtime::Role::kServer, nodes.size(), host, ""));
     nodes.back().partition = partition;
   }
-  nodes.insert(nodes.end(), config.nodes.begin() + config.CountNodes(runtime::Role::kServer),
-               config.nodes.end());
+  for (NodeConfig node : config.nodes) {
+    if (node.role == runtime::Role::kServer || node.state >= runtime::NodeState::kDraining)
+      continue;
+    node.state = runtime::NodeState::kActive;
+    node.change_number = 0;
+    nodes.push_back(std::move(node));
+  }
   config.nodes = std::move(nodes);
+  config.configuration_number = config.added_node_count = 0;
 }
 
 StatusOr<std::string> GenerateClusterId() {
@@ -181,12 +217,14 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
   }
   RETURN_IF_ERROR(ValidateCounts(config));
   RETURN_IF_ERROR(ValidatePartitions(config));
+  RETURN_IF_ERROR(ValidateChanges(config));
   std::set<std::string> names;
   std::set<std::string> addresses;
   for (const NodeConfig& node : config.nodes) {
     if (const Status status = ValidateNode(node, config.is_secure()); !status.ok()) {
       return AddContext(status, "node " + node.name);
     }
+    if (!node.is_present()) continue;
     if (!names.insert(node.name).second) {
       return MakeError(kInvalid, "two nodes are named '{}'", node.name);
     }
@@ -200,18 +238,59 @@ Status ValidateClusterConfig(const ClusterConfig& config) {
   return OkStatus();
 }
 
+ClusterConfig GetFirstConfig(ClusterConfig config) {
+  config.nodes.resize(config.nodes.size() - config.added_node_count);
+  config.configuration_number = config.added_node_count = 0;
+  for (NodeConfig& node : config.nodes) {
+    node.state = runtime::NodeState::kActive;
+    node.change_number = 0;
+  }
+  return config;
+}
+
+Status ApplyConfiguration(const wire::Configuration& changes, ClusterConfig& config) {
+  if (changes.number() <= config.configuration_number) return OkStatus();
+  runtime::Topology topology = BuildTopology(config);
+  RETURN_IF_ERROR(runtime::ApplyConfiguration(changes, topology));
+  for (NodeId id; id.value() < topology.node_count(); id = id.GetNext()) {
+    const runtime::Member& member = topology.GetMember(id);
+    if (id.value() == config.nodes.size()) {
+      const StatusOr<NodeId> previous_id = config.FindNode(topology.GetName(id));
+      config.nodes.push_back(previous_id.ok() ? config.nodes[previous_id->value()]
+                                              : NodeConfig{.name = topology.GetName(id),
+                                                           .role = member.role,
+                                                           .host = member.host,
+                                                           .zone = member.zone,
+                                                           .port = member.port,
+                                                           .http_port = member.http_port,
+                                                           .thread_count = member.thread_count});
+      ++config.added_node_count;
+    }
+    NodeConfig& node = config.nodes[id.value()];
+    node.partition = member.partition;
+    node.state = member.state;
+    node.change_number = member.change_number;
+  }
+  config.configuration_number = topology.configuration_number;
+  return OkStatus();
+}
+
 runtime::Tuning BuildTuning(const ClusterConfig& config) {
   return {.scoring = {.score_latency_target = config.score_latency_target_ms * 1ms}};
 }
 
 runtime::Topology BuildTopology(const ClusterConfig& config) {
-  runtime::Topology topology{.groups = BuildReplicaGroups(config),
+  const ClusterConfig first_config = GetFirstConfig(config);
+  runtime::Topology topology{.groups = runtime::ReplicaGroups(ListServerPartitions(first_config)),
                              .controller_count = config.CountNodes(runtime::Role::kController),
-                             .gateway_count = config.CountNodes(runtime::Role::kGateway)};
+                             .gateway_count = first_config.CountNodes(runtime::Role::kGateway),
+                             .configuration_number = config.configuration_number};
   std::vector<runtime::Member> members;
   for (const NodeConfig& node : config.nodes) {
     topology.names.push_back(node.name);
     members.push_back({.role = node.role,
+                       .state = node.state,
+                       .change_number = node.change_number,
                        .partition = node.partition,
                        .zone = node.zone,
                        .host = node.host,
@@ -261,14 +340,14 @@ std::optional<uint64_t> HashPlacement(const ClusterConfig& config) {
 size_t ChooseThreadCount(const ClusterConfig& config, const NodeConfig& node,
                          size_t mean_thread_count) {
   if (node.role != runtime::Role::kServer) return std::max<size_t>(1, mean_thread_count);
-  const runtime::ReplicaGroups groups = BuildReplicaGroups(config);
+  const runtime::ReplicaGroups groups = BuildTopology(config).groups;
   const auto get_work = [&](const NodeConfig& server) {
     return static_cast<double>(config.partitions[server.partition.value()].cost) /
            groups.GetMembers(server.partition).size();
   };
   double host_work = 0;
   size_t host_thread_count = 0;
-  for (const NodeConfig& other : config.nodes) {
+  for (const NodeConfig& other : config.ListPresentNodes()) {
     if (other.role != runtime::Role::kServer || other.host != node.host) continue;
     host_work += get_work(other);
     host_thread_count += mean_thread_count;
@@ -299,10 +378,11 @@ transport::ReplacementCounts ListReplacementCounts(const ClusterConfig& config) 
 }
 
 std::string GetLayoutId(const ClusterConfig& config) {
-  const runtime::Topology topology = BuildTopology(config);
+  const ClusterConfig first_config = GetFirstConfig(config);
+  const runtime::Topology topology = BuildTopology(first_config);
   uint64_t hash = HashBytes(ViewBytes(topology.failure_domains),
                             CombineHashes(topology.partition_count, topology.controller_count));
-  hash = CombineHashes(hash, HashPlacement(config).value_or(0));
+  hash = CombineHashes(hash, HashPlacement(first_config).value_or(0));
   for (const std::string& name : topology.names) hash = HashBytes(name, hash);
   return fmt::format("{}/layout-{:016x}", config.cluster_id, hash);
 }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,7 @@
 #include "runtime/tuning.h"
 #include "transport/address.h"
 #include "transport/replacements.h"
+#include "wire/configuration.pb.h"
 
 namespace neurocut::cluster {
 
@@ -23,6 +25,7 @@ inline constexpr uint16_t kDefaultHttpPort = 8470;
 inline constexpr const char* kDefaultModelName = "fraud";
 inline constexpr uint32_t kDefaultCheckpointIntervalMs = 10'000;
 inline constexpr uint32_t kDefaultSnapshotIntervalMs = 3'600'000;
+inline constexpr uint32_t kDefaultRepairDelayMs = 300'000;
 inline constexpr uint32_t kDefaultScoreLatencyTargetMs =
     runtime::Tuning().scoring.score_latency_target / 1ms;
 inline constexpr uint32_t kMaxScoreLatencyTargetMs = 1000;
@@ -39,7 +42,11 @@ struct NodeConfig {
   PartitionId partition;      // Servers only.
   // For each replacement of the node, the serial number of the certificate that it revoked.
   std::vector<std::string> replaced_certificates;
+  // See runtime::Member.
+  runtime::NodeState state = runtime::NodeState::kActive;
+  uint64_t change_number = 0;
 
+  bool is_present() const { return state != runtime::NodeState::kRemoved; }
   uint32_t replacement_count() const { return replaced_certificates.size(); }
   // The ports that the node listens on.
   std::vector<uint16_t> ListPorts() const;
@@ -66,16 +73,26 @@ struct ClusterConfig {
   uint32_t snapshot_interval_ms = kDefaultSnapshotIntervalMs;
   uint32_t snapshot_budget_mb = 0;
   uint32_t score_latency_target_ms = kDefaultScoreLatencyTargetMs;
+  uint32_t repair_delay_ms = kDefaultRepairDelayMs;  // 0 turns repairs off.
   // Whether `neurocut up` may move a gateway whose http_port is taken.
   bool has_automatic_http_ports = false;
-  // Indexed by NodeId: the servers, then controllers and gateways.
+  // Indexed by NodeId: the first configuration's servers, controllers and gateways, and then the
+  // added nodes. Removed nodes stay.
   std::vector<NodeConfig> nodes;
+  uint64_t configuration_number = 0;
+  uint32_t added_node_count = 0;
 
   bool is_secure() const { return !credentials_path.empty(); }
   uint32_t partition_count() const { return partitions.size(); }
+  auto ListPresentNodes() const { return nodes | std::views::filter(&NodeConfig::is_present); }
+  // Without the removed ones.
   uint32_t CountNodes(runtime::Role role) const;
+  bool HasName(std::string_view name) const;
+  // The last id with that name, which may be removed. A moved server has had several.
   StatusOr<NodeId> FindNode(std::string_view name) const;
+  NodeId FindFirstId(NodeId node) const;
   std::string GetUrl(const NodeConfig& gateway) const;
+  // Of the gateways that take clients.
   std::vector<std::string> ListUrls() const;
 
   bool operator==(const ClusterConfig&) const = default;
@@ -86,8 +103,8 @@ StatusOr<runtime::Role> ParseRole(std::string_view name);
 // Returns a node named "<role>-<index>", without ports.
 NodeConfig MakeNode(runtime::Role role, size_t index, std::string host, std::string zone);
 
-// Replaces the partitions and the servers of `config`. The new servers are on `host`, without
-// ports.
+// Replaces the partitions and the servers of `config`, which becomes a first configuration. The new
+// servers are on `host`, without ports.
 void SetPlacement(const plan::Placement& placement, const std::string& host, ClusterConfig& config);
 
 StatusOr<std::string> GenerateClusterId();
@@ -97,14 +114,19 @@ Status ValidateClusterConfig(const ClusterConfig& config);
 
 // The remaining functions require a valid `config`.
 
+// Undoes every change of the configuration.
+ClusterConfig GetFirstConfig(ClusterConfig config);
+// See runtime::ApplyConfiguration. A moved server keeps its address and its certificate.
+Status ApplyConfiguration(const wire::Configuration& changes, ClusterConfig& config);
+
 runtime::Tuning BuildTuning(const ClusterConfig& config);
 // The topology's assignment has no layers, since it depends on the model.
 runtime::Topology BuildTopology(const ClusterConfig& config);
 // Fails with kInvalidArgument unless the partitions hold exactly the layers of `settings`.
 StatusOr<model::LayerAssignment> BuildLayerAssignment(const ClusterConfig& config,
                                                       const model::ModelSettings& settings);
-// Of the partitions' layers and the servers' partitions. Returns nullopt for the uniform placement
-// with equal groups, which its two counts identify.
+// Of the partitions' layers and the servers' partitions in a first configuration. Returns nullopt
+// for the uniform placement with equal groups, which its two counts identify.
 std::optional<uint64_t> HashPlacement(const ClusterConfig& config);
 // The default for `node`, if the nodes of its host get `mean_thread_count` each. The servers there
 // divide their threads in proportion to their work.
@@ -113,7 +135,7 @@ size_t ChooseThreadCount(const ClusterConfig& config, const NodeConfig& node,
 std::vector<transport::Address> ListNodeAddresses(const ClusterConfig& config);
 std::vector<transport::Address> ListEtcdAddresses(const ClusterConfig& config);
 transport::ReplacementCounts ListReplacementCounts(const ClusterConfig& config);
-// The cluster id and a hash of the topology. Nodes can work together only if it is equal.
+// The cluster id and a hash of the first topology. Nodes can work together only if it is equal.
 std::string GetLayoutId(const ClusterConfig& config);
 
 }  // namespace neurocut::cluster

@@ -11,7 +11,7 @@
 namespace neurocut::cluster {
 namespace {
 
-constexpr uint32_t kClusterFileVersion = 3;
+constexpr uint32_t kClusterFileVersion = 4;
 constexpr uint32_t kFirstVersionWithReplacements = 3;
 
 // Leaves `value` unchanged if the key is absent or invalid.
@@ -30,6 +30,15 @@ template <typename Value>
 void ReadKey(model::TomlReader& reader, const std::string& path, Value& value) {
   reader.RequireKey(path);
   ReadOptionalKey(reader, path, value);
+}
+
+StatusOr<runtime::NodeState> ParseState(const std::string& prefix, std::string_view name) {
+  for (int value = 0; value <= std::to_underlying(runtime::NodeState::kRemoved); ++value) {
+    const auto state = static_cast<runtime::NodeState>(value);
+    if (runtime::GetStateName(state) == name) return state;
+  }
+  return MakeError(StatusCode::kInvalidArgument, "{}state '{}' is no state of a node", prefix,
+                   name);
 }
 
 StatusOr<NodeConfig> ReadNode(model::TomlReader& reader, const std::string& prefix,
@@ -54,6 +63,9 @@ StatusOr<NodeConfig> ReadNode(model::TomlReader& reader, const std::string& pref
     node.replaced_certificates =
         reader.ReadStrings(prefix + "replaced_certificates").value_or(std::vector<std::string>());
   }
+  ASSIGN_OR_RETURN(node.state,
+                   ParseState(prefix, reader.ReadString(prefix + "state").value_or("active")));
+  node.change_number = reader.ReadInteger(prefix + "change", 0, INT64_MAX).value_or(0);
   return node;
 }
 
@@ -105,6 +117,10 @@ toml::table FormatNode(const NodeConfig& node) {
   if (node.http_port != 0) table.insert("http_port", node.http_port);
   if (node.etcd_port != 0) table.insert("etcd_port", node.etcd_port);
   if (node.thread_count != 0) table.insert("threads", node.thread_count);
+  if (node.change_number != 0) {
+    table.insert("state", runtime::GetStateName(node.state));
+    table.insert("change", static_cast<int64_t>(node.change_number));
+  }
   toml::array serial_numbers;
   for (const std::string& number : node.replaced_certificates) serial_numbers.push_back(number);
   if (!serial_numbers.empty()) table.insert("replaced_certificates", std::move(serial_numbers));
@@ -144,6 +160,9 @@ StatusOr<ClusterConfig> ParseClusterFile(std::string_view text) {
   ReadOptionalKey(reader, "snapshot_interval_ms", config.snapshot_interval_ms);
   ReadOptionalKey(reader, "snapshot_budget_mb", config.snapshot_budget_mb);
   ReadOptionalKey(reader, "score_latency_target_ms", config.score_latency_target_ms);
+  ReadOptionalKey(reader, "repair_delay_ms", config.repair_delay_ms);
+  config.configuration_number = reader.ReadInteger("configuration", 0, INT64_MAX).value_or(0);
+  ReadOptionalKey(reader, "added_nodes", config.added_node_count);
   // Releases d6211c7 and e6a0ecc wrote this key into every cluster file. It has no effect.
   std::ignore = reader.ReadString("trainer_mode");
   ReadOptionalKey(reader, "automatic_http_ports", config.has_automatic_http_ports);
@@ -178,9 +197,14 @@ StatusOr<std::string> FormatClusterFile(const ClusterConfig& config) {
                     {"snapshot_interval_ms", config.snapshot_interval_ms},
                     {"snapshot_budget_mb", config.snapshot_budget_mb},
                     {"score_latency_target_ms", config.score_latency_target_ms},
+                    {"repair_delay_ms", config.repair_delay_ms},
                     {"nodes", std::move(nodes)}};
   if (config.is_secure()) table.insert("credentials", config.credentials_path);
   if (config.has_automatic_http_ports) table.insert("automatic_http_ports", true);
+  if (config.configuration_number != 0) {
+    table.insert("configuration", static_cast<int64_t>(config.configuration_number));
+    table.insert("added_nodes", config.added_node_count);
+  }
   std::ostringstream text;
   text << "# A neurocut cluster. Keep the order of the nodes and of the partitions.\n"
        << toml::toml_formatter(table, toml::format_flags::none) << "\n";

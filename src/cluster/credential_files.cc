@@ -123,7 +123,7 @@ Status WriteBrowserCertificate(const fs::path& authority_directory, const Cluste
                                const fs::path& directory) {
   ASSIGN_OR_RETURN(const transport::Credential authority, ReadAuthority(authority_directory));
   std::vector<std::string> hosts;
-  for (const NodeConfig& node : config.nodes) {
+  for (const NodeConfig& node : config.ListPresentNodes()) {
     if (node.role == runtime::Role::kGateway) hosts.push_back(node.host);
   }
   ASSIGN_OR_RETURN(const std::string certificate,

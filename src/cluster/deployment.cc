@@ -38,7 +38,7 @@ fs::path GetCredentialsDirectory(const ClusterConfig& config, const fs::path& di
 
 std::set<std::string> ListHosts(const ClusterConfig& config) {
   std::set<std::string> hosts;
-  for (const NodeConfig& node : config.nodes) hosts.insert(node.host);
+  for (const NodeConfig& node : config.ListPresentNodes()) hosts.insert(node.host);
   return hosts;
 }
 
@@ -51,29 +51,32 @@ Status RemoveHostDirectory(const fs::path& directory, const std::string& host) {
 }
 
 Status WriteHostCredentials(const ClusterConfig& config, const fs::path& directory,
-                            const std::string& host) {
-  for (const NodeConfig& node : config.nodes) {
-    if (node.host != host) continue;
+                            const std::string& host, size_t first_new_id = 0) {
+  for (const NodeConfig& node : config.ListPresentNodes()) {
+    if (node.host != host ||
+        config.FindFirstId(*config.FindNode(node.name)).value() < first_new_id) {
+      continue;
+    }
     RETURN_IF_ERROR(WriteNodeCredentials(directory / "authority", node,
                                          GetCredentialsDirectory(config, directory, node)));
   }
   return OkStatus();
 }
 
-// Writes everything for `host` except its cluster file.
+// Writes everything for `host` except its cluster file. Nodes from before `first_new_id` keep their
+// certificates.
 Status WriteHostDirectory(const ClusterConfig& config, const fs::path& directory,
-                          const std::string& host) {
+                          const std::string& host, size_t first_new_id = 0) {
   const fs::path host_directory = GetHostDirectory(directory, host);
-  const runtime::Topology topology = BuildTopology(config);
   std::vector<PartitionId> partitions;
-  for (uint32_t index = 0; index < config.CountNodes(runtime::Role::kServer); ++index) {
-    if (config.nodes[index].host == host)
-      partitions.push_back(topology.GetPartition(NodeId(index)));
+  for (const NodeConfig& node : config.ListPresentNodes()) {
+    if (node.host == host && node.role == runtime::Role::kServer)
+      partitions.push_back(node.partition);
   }
   RETURN_IF_ERROR(LinkModel(directory / config.model_path, partitions, host_directory));
-  RETURN_IF_ERROR(WriteHostCredentials(config, directory, host));
+  RETURN_IF_ERROR(WriteHostCredentials(config, directory, host, first_new_id));
   std::string names;
-  for (const NodeConfig& node : config.nodes) {
+  for (const NodeConfig& node : config.ListPresentNodes()) {
     if (node.host == host) names += node.name + "\n";
   }
   return WriteFileAtomically(host_directory / "nodes", names);
@@ -82,7 +85,7 @@ Status WriteHostDirectory(const ClusterConfig& config, const fs::path& directory
 // Writes the files that follow from `config` and authority/ alone, except the nodes' certificates.
 Status WriteSharedFiles(const ClusterConfig& config, const fs::path& directory) {
   const fs::path authority = directory / "authority";
-  for (const NodeConfig& node : config.nodes) {
+  for (const NodeConfig& node : config.ListPresentNodes()) {
     if (node.role != runtime::Role::kGateway) continue;
     RETURN_IF_ERROR(
         WriteGatewayTokens(authority, GetCredentialsDirectory(config, directory, node)));
@@ -146,11 +149,16 @@ Status MoveNodes(const fs::path& directory, const std::string& old_host,
     return MakeError(StatusCode::kNotFound, "the cluster has no node on host '{}'", old_host);
   }
   // Merging two hosts would change the failure domains, which running nodes cannot reload.
-  if (new_host != old_host && hosts.contains(new_host)) {
+  if (new_host != old_host &&
+      (hosts.contains(new_host) || ListHosts(GetFirstConfig(config)).contains(new_host))) {
     return MakeError(StatusCode::kAlreadyExists, "the cluster already uses host '{}'", new_host);
   }
   for (NodeConfig& node : config.nodes) {
     if (node.host != old_host) continue;
+    if (!node.is_present()) {
+      node.host = new_host;
+      continue;
+    }
     const StatusOr<std::string> serial_number = transport::ReadSerialNumber(
         GetTlsFiles(GetCredentialsDirectory(config, directory, node), node.name).certificate);
     if (!serial_number.ok()) {
@@ -222,6 +230,52 @@ Status ReplaceHost(const fs::path& directory, const std::string& old_host,
   }
   RETURN_IF_ERROR(WriteSharedFiles(config, directory));
   return RemoveMarker(directory);
+}
+
+StatusOr<ClusterConfig> ReconfigureDeployment(
+    const fs::path& directory, const std::function<Status(ClusterConfig& config)>& update_config) {
+  ASSIGN_OR_RETURN(const LockedDeployment deployment, LockDeployment(directory));
+  const ClusterConfig& old_config = deployment.config;
+  if (IsLocalCluster(old_config, directory)) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "{} has no hosts/; `neurocut cluster resize` changes a cluster of `neurocut up`",
+        directory.string());
+  }
+  RETURN_IF_ERROR(CheckCountsReplacements(directory / kClusterFileName));
+  RETURN_IF_ERROR(CheckMarker(directory, ""));
+  ClusterConfig config = old_config;
+  RETURN_IF_ERROR(update_config(config));
+  std::set<std::string> changed_hosts;
+  for (NodeConfig& node : config.nodes) {
+    if (node.change_number <= old_config.configuration_number) continue;
+    changed_hosts.insert(node.host);
+    if (config.HasName(node.name)) continue;
+    // The etcd ports accept every certificate of the authority that is not revoked.
+    const StatusOr<std::string> serial_number = transport::ReadSerialNumber(
+        GetTlsFiles(GetCredentialsDirectory(config, directory, node), node.name).certificate);
+    if (serial_number.ok()) node.replaced_certificates.push_back(*serial_number);
+  }
+  const std::set<std::string> hosts = ListHosts(config);
+  for (const std::string& host : changed_hosts) {
+    if (!hosts.contains(host)) continue;
+    std::error_code ignored;
+    fs::remove_all(GetHostDirectory(directory, host) / fs::path(config.model_path).filename(),
+                   ignored);
+    RETURN_IF_ERROR(WriteHostDirectory(config, directory, host, old_config.nodes.size()));
+  }
+  RETURN_IF_ERROR(WriteSharedFiles(config, directory));
+  // Until here, a repetition finds the same changes, and the certificates that it must revoke.
+  RETURN_IF_ERROR(WriteClusterFile(directory / kClusterFileName, config));
+  for (const NodeConfig& node : config.nodes) {
+    if (config.HasName(node.name)) continue;
+    if (!hosts.contains(node.host)) RETURN_IF_ERROR(RemoveHostDirectory(directory, node.host));
+    const auto files = GetTlsFiles(GetCredentialsDirectory(config, directory, node), node.name);
+    for (std::error_code ignored; const fs::path& path : {files.key, files.certificate}) {
+      fs::remove(path, ignored);
+    }
+  }
+  return config;
 }
 
 Status UpdateCredentials(const fs::path& directory, CredentialsUpdate update) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 
 #include "base/status.h"
@@ -21,13 +22,19 @@ namespace neurocut::cluster {
 Status WriteDeployment(ClusterConfig& config, const std::filesystem::path& model,
                        const model::Network& network, const std::filesystem::path& directory);
 
-// The next two functions wait for each other, also across processes. If one is interrupted, it can
-// be repeated. Both copy the tokens in authority/ to the gateways' hosts and to client/.
+// The remaining functions wait for each other, also across processes. If one is interrupted, it can
+// be repeated. All copy the tokens in authority/ to the gateways' hosts and to client/.
 
 // Gives the nodes of `old_host` their next replacement count and new certificates, moves them to
 // `new_host` in the same zone, and rewrites every cluster file. The two hosts may be equal.
 Status ReplaceHost(const std::filesystem::path& directory, const std::string& old_host,
                    const std::string& new_host);
+
+// `update_config` advances the deployment's configuration to the cluster's. Writes the directories
+// of the hosts with changed nodes, and deletes and revokes the certificates of removed nodes.
+StatusOr<ClusterConfig> ReconfigureDeployment(
+    const std::filesystem::path& directory,
+    const std::function<Status(ClusterConfig& config)>& update_config);
 
 struct CredentialsUpdate {
   // First replaces the authority, the tokens and every certificate.

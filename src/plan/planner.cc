@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "plan/layer_cut.h"
 #include "plan/partitioner/assignment.h"
+#include "plan/replica_balance.h"
 #include "plan/sizing.h"
 
 namespace neurocut::plan {
@@ -23,7 +24,6 @@ constexpr double kLayerCutSlackFactor = 1.25;
 // Every replica applies all changes of its partition, so larger groups add little training
 // capacity.
 constexpr uint32_t kMaxMeanReplicaCount = 24;
-constexpr uint32_t kPreferredMinReplicaCount = 3;
 // What the messages of a row cost each partition, in visits (journal/layer-placement.md).
 constexpr double kMessageCost = 1500;
 
@@ -76,15 +76,13 @@ double ChooseSlackFactor(const ModelProfile& model, uint32_t partition_count,
 std::vector<uint32_t> AllocateReplicas(std::span<const uint32_t> costs, uint32_t server_count,
                                        uint32_t min_count) {
   std::vector<uint32_t> counts(costs.size(), min_count);
-  std::priority_queue<std::tuple<uint32_t, double, uint32_t>> busiest;
+  std::priority_queue<std::pair<ReplicaNeed, uint32_t>> busiest;
   const auto add_candidate = [&](uint32_t partition) {
-    const uint32_t count = counts[partition];
-    busiest.emplace(kPreferredMinReplicaCount - std::min(count, kPreferredMinReplicaCount),
-                    static_cast<double>(costs[partition]) / count, partition);
+    busiest.emplace(ReplicaNeed(costs[partition], counts[partition]), partition);
   };
   for (uint32_t partition = 0; partition < costs.size(); ++partition) add_candidate(partition);
   for (size_t count = costs.size() * min_count; count < server_count; ++count) {
-    const uint32_t partition = std::get<2>(busiest.top());
+    const uint32_t partition = busiest.top().second;
     busiest.pop();
     ++counts[partition];
     add_candidate(partition);

@@ -14,9 +14,10 @@ Status MakePendingError(const wire::AdminRequest& request, std::string_view reas
       "the action is not confirmed, because {}; send it again with the same request_id", reason);
 }
 
-StatusOr<wire::AdminReply> ConvertReply(const wire::AdminRequest& request, wire::AdminReply reply) {
+StatusOr<wire::AdminReply> ConvertReply(wire::AdminRequest request, wire::AdminReply reply) {
   if (!reply.pending_reason().empty()) return MakePendingError(request, reply.pending_reason());
   const wire::AdminAction& action = reply.action();
+  request.clear_change();  // An action keeps only its hash.
   if (request.kind() != wire::AdminRequest::READ_STATE &&
       action.request().SerializeAsString() != request.SerializeAsString()) {
     return MakeError(StatusCode::kAlreadyExists,

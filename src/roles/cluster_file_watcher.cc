@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "cluster/cluster_file.h"
+#include "runtime/configuration.h"
 
 namespace neurocut::roles {
 
@@ -38,7 +39,12 @@ class ClusterFileWatcher::State {
       if (error) return;
       std::error_code ignored;
       const auto write_time = std::filesystem::last_write_time(path_, ignored);
-      if (std::exchange(write_time_, write_time) != write_time) ReloadFile();
+      // The file may have a better address for a node that has since been added.
+      if (std::exchange(write_time_, write_time) != write_time ||
+          std::exchange(node_count_, loop_.topology().node_count()) !=
+              loop_.topology().node_count()) {
+        ReloadFile();
+      }
       AwaitTimer();
     });
   }
@@ -49,13 +55,22 @@ class ClusterFileWatcher::State {
       config = MakeError(StatusCode::kInvalidArgument,
                          "its cluster_id, nodes or zones differ; only addresses can be reloaded");
     }
+    if (config.ok()) {
+      const wire::Configuration changes = runtime::ListChanges(loop_.topology());
+      Status status = cluster::ApplyConfiguration(changes, *config);
+      status.Update(cluster::ApplyConfiguration(changes, config_));
+      if (!status.ok()) config = status;
+    }
     if (!config.ok()) {
       return loop_.Log(runtime::Severity::kWarning,
                        fmt::format("ignoring the cluster file: {}", GetMessage(config.status())));
     }
-    if (*config == config_) return;
+    if (*config != config_) {
+      loop_.Log(runtime::Severity::kInfo, "reloaded the addresses from " + path_.string());
+    } else if (config_.configuration_number == 0) {
+      return;
+    }
     config_ = *std::move(config);
-    loop_.Log(runtime::Severity::kInfo, "reloaded the addresses from " + path_.string());
     on_change_(config_);
   }
 
@@ -65,6 +80,7 @@ class ClusterFileWatcher::State {
   std::function<void(const cluster::ClusterConfig&)> on_change_;
   // Unset at first, so that the first poll catches a change during start-up.
   std::optional<std::filesystem::file_time_type> write_time_;
+  uint32_t node_count_ = 0;
   boost::asio::signal_set signals_;
   boost::asio::steady_timer timer_;
 };

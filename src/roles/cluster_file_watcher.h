@@ -14,7 +14,8 @@ namespace neurocut::roles {
 // EventLoop::Run returns and before the loop.
 class ClusterFileWatcher {
  public:
-  // `on_change` gets each configuration that differs from the previous one.
+  // `on_change` gets each content that differs from the previous one, advanced to the loop's
+  // configuration.
   ClusterFileWatcher(transport::EventLoop& loop, std::filesystem::path path,
                      cluster::ClusterConfig config,
                      std::function<void(const cluster::ClusterConfig&)> on_change);

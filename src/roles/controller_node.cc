@@ -92,6 +92,7 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
 
 void ControllerNode::HandleLinkFailure(NodeId peer) {
   environment_.HandleLinkFailure(peer);
+  if (coordinator_ && !coordinator_->FollowTopology()) AbandonCoordinator();
   if (coordinator_) coordinator_->HandleLinkFailure(peer);
 }
 
@@ -307,7 +308,27 @@ void ControllerNode::Redirect(NodeId sender, const wire::Envelope& message) {
   environment_.Send(sender, reply);
 }
 
+void ControllerNode::AbandonCoordinator() {
+  environment_.Log(runtime::Severity::kWarning, "another coordinator has changed the nodes");
+  if (election_.is_coordinator()) election_.Resign();
+  coordinator_.reset();
+}
+
+// Peers usually bring a configuration sooner, but after a cold start only the log may have it.
+void ControllerNode::AdoptLoggedConfiguration() {
+  for (const wire::AdminState* state :
+       {&log_.applied_batch_table().admin_state(),
+        log_.head() == nullptr ? nullptr : &log_.head()->admin_state()}) {
+    if (state != nullptr &&
+        state->configuration().number() > environment_.topology().configuration_number) {
+      environment_.AdoptConfiguration(state->configuration());
+    }
+  }
+}
+
 void ControllerNode::UpdateRole() {
+  AdoptLoggedConfiguration();
+  if (coordinator_ && !coordinator_->FollowTopology()) AbandonCoordinator();
   if (history_.lost_commit() && election_.is_coordinator()) election_.Resign();
   if (coordinator_ &&
       (!election_.is_coordinator() || coordinator_->epoch() != election_.locator().epoch())) {
@@ -316,9 +337,14 @@ void ControllerNode::UpdateRole() {
     coordinator_.reset();
   }
   if (coordinator_ || !election_.is_coordinator()) return;
+  // The head's view may name servers that are not known yet.
+  if (log_.head() != nullptr &&
+      log_.head()->configuration_number() > environment_.topology().configuration_number) {
+    return;
+  }
   coordinator_.emplace(environment_, settings_, log_, election_, peers_, connectivity_,
                        options_.checkpoint_interval, options_.snapshots,
-                       options_.accepted_omission_version);
+                       options_.accepted_omission_version, options_.repair_delay);
   const runtime::Topology& topology = environment_.topology();
   std::vector<NodeId> nodes;
   for (const NodeId node : topology.ListNodes()) {

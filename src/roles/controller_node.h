@@ -30,6 +30,8 @@ struct ControllerOptions {
   // A replay after a memory error may omit batches of the steps up to this one, if it cannot
   // compute them.
   Version accepted_omission_version;
+  // The silence after which another server takes the position of a lost one. 0 means never.
+  Duration repair_delay = 5min;
   // For the log's index. Near it, the cluster refuses batches as for a full disk.
   uint64_t max_log_memory_bytes = UINT64_MAX;
   replication::HistoryOptions history;
@@ -71,6 +73,8 @@ class ControllerNode final : public runtime::Node {
   bool RelaySubmissions(NodeId gateway, const wire::Envelope& message);
   void RelayOutcomes(const wire::Envelope& message);
   void Redirect(NodeId sender, const wire::Envelope& message);
+  void AbandonCoordinator();
+  void AdoptLoggedConfiguration();
   void UpdateRole();
   TimePoint AdvanceConnectivity();
   std::vector<runtime::SegmentKey> ListOpenSegments() const;

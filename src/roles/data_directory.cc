@@ -16,7 +16,9 @@ constexpr uint32_t kDataDirectoryVersion = 1;
 
 std::string FormatIdentity(const cluster::ClusterConfig& config, NodeId self,
                            uint64_t model_fingerprint) {
-  const uint32_t replica_count = cluster::BuildTopology(config).GetMinReplicaCount();
+  // No change of the configuration changes it.
+  const cluster::ClusterConfig first_config = cluster::GetFirstConfig(config);
+  const uint32_t replica_count = cluster::BuildTopology(first_config).GetMinReplicaCount();
   std::string identity = fmt::format(
       "format_version = {}\ncluster_id = \"{}\"\nnode = \"{}\"\npartitions = {}\nreplicas = {}\n"
       "controllers = {}\nnode_id = {}\nmodel_fingerprint = \"{:016x}\"\n"
@@ -25,7 +27,7 @@ std::string FormatIdentity(const cluster::ClusterConfig& config, NodeId self,
       config.partition_count(), replica_count, config.CountNodes(runtime::Role::kController),
       self.value(), model_fingerprint, model::kFirstArithmeticVersion,
       engine::kStateChunkFormatVersion);
-  if (const std::optional<uint64_t> hash = cluster::HashPlacement(config)) {
+  if (const std::optional<uint64_t> hash = cluster::HashPlacement(first_config)) {
     identity += fmt::format("placement = \"{:016x}\"\n", *hash);
   }
   return identity;
@@ -51,7 +53,7 @@ StatusOr<DirectoryLock> ClaimDataDirectory(const std::filesystem::path& director
                                            uint64_t model_fingerprint) {
   ASSIGN_OR_RETURN(DirectoryLock lock, DirectoryLock::Acquire(directory));
   const std::filesystem::path path = directory / kIdentityFileName;
-  const std::string identity = FormatIdentity(config, self, model_fingerprint);
+  const std::string identity = FormatIdentity(config, config.FindFirstId(self), model_fingerprint);
   if (PathExists(path)) {
     ASSIGN_OR_RETURN(const std::string stored, ReadWholeFile(path));
     if (const Status status = CompareIdentities(stored, identity); !status.ok()) {

@@ -14,6 +14,8 @@ namespace neurocut::roles {
 
 inline constexpr std::string_view kIdentityFileName = "identity";
 inline constexpr std::string_view kCheckpointDirectoryName = "checkpoints";
+// A moved server's part of a network directory.
+inline constexpr std::string_view kFetchedModelDirectoryName = "model";
 inline constexpr std::string_view kLogDirectoryName = "log";
 inline constexpr std::string_view kEtcdDirectoryName = "etcd";
 

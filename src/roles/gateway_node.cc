@@ -114,6 +114,12 @@ void GatewayNode::GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply
           reply->unreachable_partition = partitions_.FindUnreachablePartition();
           reply->guards = runtime::MakeGuardReport(guards_, *versions_.snapshot().record);
         }
+        if (const runtime::Topology& topology = environment_.topology();
+            topology.configuration_number !=
+            (reported_topology_ ? reported_topology_->configuration_number : 0)) {
+          reported_topology_ = std::make_shared<const runtime::Topology>(topology);
+        }
+        if (reply.ok()) reply->topology = reported_topology_;
         on_reply(std::move(reply));
       });
 }

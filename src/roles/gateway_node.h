@@ -85,7 +85,8 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   replication::QueryRunner queries_;
   replication::AdminRelay admin_{environment_, versions_};
   state::ExportRelay exports_;
-  std::shared_ptr<const wire::Record> routed_record_;  // The router has its view.
+  std::shared_ptr<const wire::Record> routed_record_;           // The router has its view.
+  std::shared_ptr<const runtime::Topology> reported_topology_;  // See StatusReply.
   TimePoint next_detection_time_ = kDistantPast;
   size_t relay_index_ = 0;
   const std::shared_ptr<runtime::TrafficCounters> traffic_;

@@ -35,8 +35,8 @@ StatusOr<transport::ReplacementCounts> LoadReplacementCounts(const fs::path& dat
     if (absl::IsNotFound(content.status())) continue;
     RETURN_IF_ERROR(content.status());
     const StatusOr<std::string> bytes = consensus::StripChecksum(*content);
-    if (!bytes.ok() || bytes->size() != ViewBytes(counts).size()) continue;
-    transport::ReplacementCounts stored_counts(counts.size());
+    if (!bytes.ok() || bytes->size() % sizeof(uint32_t) != 0) continue;
+    transport::ReplacementCounts stored_counts(bytes->size() / sizeof(uint32_t));
     std::memcpy(stored_counts.data(), bytes->data(), bytes->size());
     transport::MergeReplacementCounts(stored_counts, counts);
   }

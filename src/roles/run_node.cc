@@ -20,19 +20,23 @@
 #include "cluster/cluster_file.h"
 #include "cluster/credential_files.h"
 #include "cluster/files.h"
+#include "cluster/model_copy.h"
 #include "consensus/etcd_consensus.h"
 #include "dataflow/role_assignment.h"
 #include "model/directory/applied_batch_table_file.h"
 #include "model/load_network.h"
 #include "replication/lineage.h"
 #include "roles/cluster_file_watcher.h"
+#include "roles/configuration_file.h"
 #include "roles/controller_node.h"
 #include "roles/data_directory.h"
 #include "roles/gateway_node.h"
+#include "roles/part_transfer.h"
 #include "roles/posting_gateway_service.h"
 #include "roles/replacement_files.h"
 #include "roles/server_node.h"
 #include "roles/witnessing_nodes.h"
+#include "runtime/configuration.h"
 #include "transport/event_loop.h"
 #include "transport/posix_directory.h"
 #include "transport/revocation_list.h"
@@ -52,8 +56,9 @@ struct NodeContext {
   fs::path config_directory;
   std::optional<transport::TlsFiles> tls;
   size_t thread_count = 1;
-  // A gateway sets it. It tells whether the loop has stopped only to start again.
+  // A role may set it. It tells whether the loop has stopped only to start again.
   std::function<bool()>& is_restarting;
+  std::function<void()>& on_configuration;  // Likewise.
 };
 
 // A controller and its etcd member share one event loop.
@@ -168,12 +173,39 @@ void LowerTrainerPriority(const NodeContext& context) {
   constexpr int kNiceIncrement = 7;
   const dataflow::RoleAssignment roles(context.loop.topology(), context.loop.tuning());
   if (roles.IsDedicatedTrainer(context.loop.self()) &&
-      std::ranges::count(context.config.nodes, context.node.host, &cluster::NodeConfig::host) > 1) {
+      std::ranges::count(context.config.ListPresentNodes(), context.node.host,
+                         &cluster::NodeConfig::host) > 1) {
     std::ignore = nice(kNiceIncrement);  // Raising the value needs no privilege.
   }
 }
 
+// Replaces any earlier part in `directory`, and then has the node start again.
+Status FetchPart(const NodeContext& context, const fs::path& model, const fs::path& directory) {
+  std::error_code ignored;
+  fs::remove_all(directory, ignored);
+  RETURN_IF_ERROR(cluster::LinkModel(model, {}, directory));
+  context.loop.Log(runtime::Severity::kInfo, fmt::format("fetching the files of partition {}",
+                                                         context.node.partition.value()));
+  PartFetcher fetcher(context.loop, directory / model.filename(), [&context] {
+    context.is_restarting = [] { return true; };
+    context.loop.Stop();
+  });
+  return RunLoop(context, fetcher);
+}
+
 Status RunServer(const NodeContext& context) {
+  const NodeId self = context.loop.self();
+  RETURN_IF_ERROR(DiscardFilesOfEarlierId(context.options.data_directory, context.config, self));
+  fs::path model = context.config_directory / context.config.model_path;
+  const fs::path fetched_directory = context.options.data_directory / kFetchedModelDirectoryName;
+  std::unique_ptr<model::Network> fetched_network;
+  if (context.config.FindFirstId(self) != self && !HasPartFiles(model, context.node.partition)) {
+    if (!HasPartFiles(fetched_directory / model.filename(), context.node.partition)) {
+      return FetchPart(context, model, fetched_directory);
+    }
+    model = fetched_directory / model.filename();
+    ASSIGN_OR_RETURN(fetched_network, model::LoadInstalledNetwork(model));
+  }
   LowerTrainerPriority(context);
   ASSIGN_OR_RETURN(
       const auto checkpoints,
@@ -186,10 +218,15 @@ Status RunServer(const NodeContext& context) {
   };
   ASSIGN_OR_RETURN(const auto root, transport::OpenPosixDirectory(context.options.data_directory));
   ASSIGN_OR_RETURN(wire::RecordId seen_record, replication::WitnessFile::ReadRecordId(*root));
-  ServerNode server(context.loop, context.network, *checkpoints, context.thread_count, prepare_heap,
-                    std::move(seen_record));
-  WitnessingServer node(context.loop, *root, server);
-  return RunLoop(context, node);
+  ServerNode server(context.loop, fetched_network ? *fetched_network : context.network,
+                    *checkpoints, context.thread_count, prepare_heap, std::move(seen_record));
+  WitnessingServer node(context.loop, *root, server, model);
+  const Status result = RunLoop(context, node);
+  // The source's file may have been damaged, so the next start fetches it again.
+  if (std::error_code ignored; fetched_network && absl::IsDataLoss(result)) {
+    fs::remove_all(fetched_directory, ignored);
+  }
+  return result;
 }
 
 StatusOr<replication::AppliedBatchTable> LoadInitialAppliedBatchTable(const NodeContext& context) {
@@ -257,6 +294,7 @@ Status RunController(const NodeContext& context) {
        .snapshots = {std::chrono::milliseconds(context.config.snapshot_interval_ms),
                      context.config.snapshot_budget_mb * uint64_t{1'000'000}},
        .accepted_omission_version = Version(context.options.accepted_omission_version),
+       .repair_delay = std::chrono::milliseconds(context.config.repair_delay_ms),
        .max_log_memory_bytes = GetMaxLogMemoryBytes(context),
        .history = {.cluster_id = context.config.cluster_id,
                    .accepted_cluster_id = context.options.accepted_cluster_id,
@@ -340,8 +378,19 @@ Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>&
   bool is_draining = false;
   DrainOnSignal(signals, *http_server, context.loop, is_draining);
   context.is_restarting = [&] { return !is_draining && node.new_accepted_loss(); };
-  RETURN_IF_ERROR(RunLoop(context, node));
-  if (context.is_restarting()) restart_loss = node.new_accepted_loss();
+  // A drained gateway ends as on a signal.
+  context.on_configuration = [&, has_raised = false]() mutable {
+    if (context.loop.topology().IsOutgoing(context.loop.self()) && !is_draining &&
+        !std::exchange(has_raised, true)) {
+      std::raise(SIGTERM);
+    }
+  };
+  const Status result = RunLoop(context, node);
+  context.on_configuration = [] {};
+  const bool restarts = result.ok() && context.is_restarting();
+  context.is_restarting = [restarts] { return restarts; };
+  RETURN_IF_ERROR(result);
+  if (restarts) restart_loss = node.new_accepted_loss();
   return OkStatus();
 }
 
@@ -358,13 +407,38 @@ void AwaitJobBeforeRestart() {
   std::signal(SIGINT, SIG_DFL);
 }
 
-Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>& restart_loss) {
+// A gateway that has been drained does not run again either.
+Status CheckNotRemoved(const runtime::Topology& topology, NodeId self) {
+  if (!topology.IsMember(self)) return transport::MakeRemovedError(topology.GetName(self));
+  return topology.IsServer(self) || !topology.IsOutgoing(self)
+             ? OkStatus()
+             : transport::MakeDrainedError(topology.GetName(self));
+}
+
+// After a failure the node goes on, because its peers repeat the configuration in every handshake.
+void StoreConfigurationInBackground(runtime::Environment& environment,
+                                    const fs::path& data_directory) {
+  runtime::RunJobWithResult(
+      environment, runtime::JobQueue::kDiskWrite,
+      [data_directory, changes = runtime::ListChanges(environment.topology())] {
+        return StoreConfiguration(data_directory, changes);
+      },
+      [&environment](const Status& status) {
+        if (!status.ok()) environment.Log(runtime::Severity::kWarning, GetMessage(status));
+      });
+}
+
+// Returns whether the node must start again.
+StatusOr<bool> RunNodeOnce(const NodeOptions& options,
+                           std::optional<wire::AcceptedLoss>& restart_loss) {
   std::signal(SIGHUP, SIG_IGN);  // Until the watcher handles it.
-  ASSIGN_OR_RETURN(const cluster::ClusterConfig config,
-                   cluster::ReadClusterFile(options.cluster_file));
+  ASSIGN_OR_RETURN(cluster::ClusterConfig config, cluster::ReadClusterFile(options.cluster_file));
   // A cluster without credentials is on loopback, and so has no machine to replace.
   if (config.is_secure()) RETURN_IF_ERROR(cluster::CheckCountsReplacements(options.cluster_file));
+  // ClaimDataDirectory names the cause if the directory is that of another cluster.
+  const Status configuration_status = LoadConfiguration(options.data_directory, config);
   ASSIGN_OR_RETURN(const NodeId self, config.FindNode(options.name));
+  RETURN_IF_ERROR(CheckNotRemoved(cluster::BuildTopology(config), self));
   const cluster::NodeConfig& node = config.nodes[self.value()];
   const fs::path config_directory = options.cluster_file.parent_path();
   ASSIGN_OR_RETURN(const auto network,
@@ -374,6 +448,7 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
   if (!assignment.ok()) return AddContext(assignment.status(), options.cluster_file.string());
   ASSIGN_OR_RETURN(const DirectoryLock lock, ClaimDataDirectory(options.data_directory, config,
                                                                 self, network->GetFingerprint()));
+  RETURN_IF_ERROR(configuration_status);
 
   std::optional<transport::TlsFiles> tls;
   if (config.is_secure())
@@ -398,8 +473,16 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
         StoreCountsInBackground(*loop, options.data_directory, counts);
       }};
   std::function<bool()> is_restarting = [] { return false; };
+  std::function<void()> on_configuration = [] {};
+  loop_options.on_configuration = [&](const runtime::Topology&) {
+    StoreConfigurationInBackground(*loop, options.data_directory);
+    on_configuration();
+  };
   loop_options.on_shutdown_timeout = [&](const Status& result) {
-    if (result.ok() && is_restarting()) return AwaitJobBeforeRestart();
+    const runtime::Topology& topology = loop->topology();
+    if ((result.ok() && is_restarting()) || topology.FindNode(options.name) != self) {
+      return AwaitJobBeforeRestart();
+    }
     // This write may hang too.
     const std::future<Status> recorded =
         std::async(std::launch::async, RecordIfReplaced, result, options.data_directory, counts);
@@ -414,13 +497,24 @@ Status RunNodeOnce(const NodeOptions& options, std::optional<wire::AcceptedLoss>
   size_t thread_count = options.thread_count != 0 ? options.thread_count : node.thread_count;
   if (thread_count == 0) {
     const size_t host_node_count =
-        std::ranges::count(config.nodes, node.host, &cluster::NodeConfig::host);
+        std::ranges::count(config.ListPresentNodes(), node.host, &cluster::NodeConfig::host);
     thread_count =
         cluster::ChooseThreadCount(config, node, CountAvailableCores() / host_node_count);
   }
-  const NodeContext context{options,          config, node,         *network,     *loop,
-                            config_directory, tls,    thread_count, is_restarting};
-  return RecordIfReplaced(RunRole(context, restart_loss), options.data_directory, counts);
+  const NodeContext context{options,       config,           node, *network,
+                            *loop,         config_directory, tls,  thread_count,
+                            is_restarting, on_configuration};
+  const Status result =
+      RecordIfReplaced(RunRole(context, restart_loss), options.data_directory, counts);
+  const runtime::Topology& topology = loop->topology();
+  if (Status status = CheckNotRemoved(topology, self); !status.ok()) {
+    RETURN_IF_ERROR(StoreConfiguration(options.data_directory, runtime::ListChanges(topology)));
+    if (topology.FindNode(options.name) == self) return status;
+    PrintNote("neurocut node: starting again, since a repair has moved this server");
+    return true;
+  }
+  RETURN_IF_ERROR(result);
+  return is_restarting();
 }
 
 }  // namespace
@@ -433,9 +527,9 @@ int GetExitStatus(const Status& result) {
 Status RunNode(const NodeOptions& options) {
   RetainFreedMemory();
   std::optional<wire::AcceptedLoss> restart_loss;
-  do {
-    RETURN_IF_ERROR(RunNodeOnce(options, restart_loss));
-  } while (restart_loss);
+  for (bool restarts = true; restarts;) {
+    ASSIGN_OR_RETURN(restarts, RunNodeOnce(options, restart_loss));
+  }
   return OkStatus();
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "roles/part_transfer.h"
+
 namespace neurocut::roles {
 namespace {
 
@@ -18,14 +20,18 @@ bool HaltIfRefused(runtime::Environment& environment, const wire::Envelope& mess
 }  // namespace
 
 WitnessingServer::WitnessingServer(runtime::Environment& environment, runtime::Directory& directory,
-                                   ServerNode& server)
+                                   ServerNode& server, std::filesystem::path model)
     : environment_(environment),
       server_(server),
+      model_(std::move(model)),
       file_(environment, directory,
             kServerStatusesPerSync *
                 environment.tuning().GetStatusInterval(environment.topology())) {}
 
 void WitnessingServer::HandleMessage(NodeId sender, wire::Envelope& message) {
+  if (message.has_part_request()) {
+    return AnswerPartRequest(environment_, model_, sender, message.part_request());
+  }
   if (!HaltIfRefused(environment_, message)) server_.HandleMessage(sender, message);
 }
 

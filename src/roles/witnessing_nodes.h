@@ -2,6 +2,7 @@
 // constructor must outlive the object.
 #pragma once
 
+#include <filesystem>
 #include <optional>
 
 #include "replication/commit_token_checker.h"
@@ -14,8 +15,9 @@ namespace neurocut::roles {
 
 class WitnessingServer final : public runtime::Node {
  public:
+  // It also serves the files of `model`; see part_transfer.h.
   WitnessingServer(runtime::Environment& environment, runtime::Directory& directory,
-                   ServerNode& server);
+                   ServerNode& server, std::filesystem::path model);
 
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override { server_.HandleLinkFailure(peer); }
@@ -24,6 +26,7 @@ class WitnessingServer final : public runtime::Node {
  private:
   runtime::Environment& environment_;
   ServerNode& server_;
+  const std::filesystem::path model_;
   replication::WitnessFile file_;
 };
 

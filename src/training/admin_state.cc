@@ -48,6 +48,7 @@ std::string DescribeAction(const wire::AdminAction& action) {
   if (!request.field().empty()) {
     text += fmt::format(", field \"{}\"", absl::Utf8SafeCHexEscape(request.field()));
   }
+  if (!action.changed_nodes().empty()) text += ": " + action.changed_nodes();
   if (action.error_code() != 0) text += ", refused: " + action.error();
   return text;
 }
@@ -57,7 +58,7 @@ Status CheckFinalPause(const wire::AdminRequest& request, const wire::AdminState
   if (!state.has_final_pause() || request.is_final() ||
       (request.kind() == Request::RESUME && request.producer_id().empty()) ||
       request.kind() == Request::CREATE_SNAPSHOT || request.kind() == Request::DELETE_SNAPSHOT ||
-      request.kind() == Request::SET_RETENTION) {
+      request.kind() == Request::SET_RETENTION || request.kind() == Request::CHANGE_NODES) {
     return OkStatus();
   }
   return absl::InvalidArgumentError(

@@ -27,13 +27,14 @@ wire::Record MakeSnapshotRecord(const wire::Record& record) {
 
 }  // namespace
 
-Administrator::Administrator(Parts parts, SnapshotOptions options)
+Administrator::Administrator(Parts parts, SnapshotOptions options, Duration repair_delay)
     : parts_(parts),
       snapshot_interval_(options.interval),
       start_time_(parts.environment.GetTime()),
       requests_(parts.environment),
       snapshots_(parts.environment, parts.replicas, parts.reports, options.budget_bytes),
-      copies_(parts.environment, parts.replicas, parts.reports, parts.checkpoints) {}
+      copies_(parts.environment, parts.replicas, parts.reports, parts.checkpoints),
+      reconfigurator_(parts.environment, parts.replicas, parts.reports, repair_delay) {}
 
 const RollbackDriver* Administrator::FindReadyRollback() const {
   return rollback_ && rollback_->is_ready() ? &*rollback_ : nullptr;
@@ -106,6 +107,7 @@ void Administrator::FillDesiredState(NodeId server, wire::DesiredState& desired_
   }
   desired_state.mutable_sync()->set_last_rollback_version(state_->last_rollback_version());
   copies_.FillDesiredState(server, desired_state);
+  reconfigurator_.FillDesiredState(server, desired_state);
   if (rollback_) rollback_->FillDesiredState(server, desired_state);
 }
 
@@ -115,6 +117,7 @@ void Administrator::FillReport(const wire::Record* head, wire::ClusterReport& re
   report.set_paused_producer_count(state.paused_producer_ids_size());
   report.set_snapshot_count(state.snapshots_size());
   if (!state.actions().empty()) report.set_last_admin_version(state.actions().rbegin()->version());
+  reconfigurator_.FillReport(report);
   // An operator who waits for every server to be healthy may then replace the next disk.
   if (state_) return copies_.MarkLaggingServers(state, *head, report);
   for (wire::NodeReport& node : *report.mutable_nodes()) {
@@ -217,10 +220,11 @@ std::optional<Request> Administrator::ChooseRequest(
       return entry.request;
     }
   }
-  if (HasPendingRollback() || !HaveServersReported() || !IsAutomaticSnapshotDue(head)) {
-    return std::nullopt;
-  }
+  if (rollback_ || !HaveServersReported()) return std::nullopt;
   Request request;
+  request.set_kind(Request::CHANGE_NODES);
+  if (reconfigurator_.DecideAutomaticChange(*state_, head)) return request;
+  if (HasPendingRollback() || !IsAutomaticSnapshotDue(head)) return std::nullopt;
   request.set_kind(Request::CREATE_SNAPSHOT);
   return request;
 }
@@ -229,18 +233,23 @@ bool Administrator::AdvanceRequest(AdminQueue::Entry& entry, const wire::Record&
                                    absl::FunctionRef<wire::AttemptId()> allocate_attempt_id) {
   const Request::Kind kind = entry.request.kind();
   if (kind != Request::CREATE_SNAPSHOT && kind != Request::DELETE_SNAPSHOT &&
-      kind != Request::ROLLBACK && !entry.request.is_final()) {
+      kind != Request::ROLLBACK && kind != Request::CHANGE_NODES && !entry.request.is_final()) {
     return true;
   }
   if (rollback_ && requests_.FindEntry(rollback_->request()) == &entry) {
     return !rollback_->error().ok();
   }
-  // The snapshots stay the same during a rollback, and none may follow a final pause.
+  // The snapshots and the nodes stay the same during a rollback,
+  // and none may follow a final pause.
   if (rollback_ || (kind == Request::CREATE_SNAPSHOT && HasPendingRollback())) {
     entry.pending_reason = "it waits for a rollback";
     return false;
   }
   if (kind == Request::DELETE_SNAPSHOT || kind == Request::PAUSE) return true;
+  if (kind == Request::CHANGE_NODES) {
+    entry.pending_reason = "it waits for the reports of the servers";
+    return HaveServersReported();
+  }
   if (kind == Request::CREATE_SNAPSHOT) {
     const wire::Record* record = FindCheckpointRecord(head);
     if (record != nullptr && Version(record->version()) >= entry.arrival_version) {
@@ -281,6 +290,7 @@ void Administrator::FillRecord(const Request& request, const wire::Record& head,
   const Status status = ApplyRequest(head, action, record);
   action.set_error_code(status.raw_code());
   action.mutable_error()->assign(GetMessage(status));
+  action.mutable_request()->clear_change();
   AppendAction(std::move(action), *record.mutable_admin_state());
 }
 
@@ -340,12 +350,27 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
       *record.mutable_guards() = std::move(guards);
       return OkStatus();
     }
+    case Request::CHANGE_NODES:
+      return ChangeNodes(request, action, record);
     case Request::SET_RETENTION:
       state.set_retention_megabytes(request.retention_megabytes());
       return OkStatus();
     default:
       return absl::InvalidArgumentError("the coordinator does not know this admin action");
   }
+}
+
+Status Administrator::ChangeNodes(const Request& request, wire::AdminAction& action,
+                                  wire::Record& record) const {
+  ASSIGN_OR_RETURN(wire::Configuration configuration,
+                   request.request_id().empty()
+                       ? reconfigurator_.automatic_configuration()
+                       : reconfigurator_.PlanRequestedChange(request.change()));
+  if (configuration.number() == record.configuration_number()) return OkStatus();
+  action.set_changed_nodes(DescribeLastChange(configuration));
+  record.set_configuration_number(configuration.number());
+  *record.mutable_admin_state()->mutable_configuration() = std::move(configuration);
+  return OkStatus();
 }
 
 Status Administrator::FillRollbackRecord(model::Digest partition_digest_sum,
@@ -388,6 +413,7 @@ void Administrator::FillRollbackPins(wire::Record& record) {
 void Administrator::ObserveCommitEnd(const wire::Record& head) {
   if (head.has_admin_state()) {
     state_ = head.admin_state();
+    if (state_->has_configuration()) parts_.environment.AdoptConfiguration(state_->configuration());
     const wire::AdminAction& action = *state_->actions().rbegin();
     parts_.environment.Log(
         action.error_code() == 0 ? runtime::Severity::kInfo : runtime::Severity::kWarning,

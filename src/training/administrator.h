@@ -9,6 +9,7 @@
 #include "training/batch_queue.h"
 #include "training/checkpoint_inventory.h"
 #include "training/copy_planner.h"
+#include "training/reconfigurator.h"
 #include "training/rollback_driver.h"
 #include "training/snapshot_planner.h"
 
@@ -31,12 +32,13 @@ class Administrator {
     BatchQueue& batches;
   };
 
-  Administrator(Parts parts, SnapshotOptions options);
+  Administrator(Parts parts, SnapshotOptions options, Duration repair_delay);
 
   AdminQueue& requests() { return requests_; }
   const SnapshotPlanner& snapshots() const { return snapshots_; }
   // The state at the coordinator's head, or nullptr while the applied batch table lags.
   const wire::AdminState* state() const { return state_ ? &*state_ : nullptr; }
+  bool has_rollback() const { return rollback_.has_value(); }
   // The rollback whose attempt may run and commit now, or nullptr.
   const RollbackDriver* FindReadyRollback() const;
 
@@ -85,6 +87,8 @@ class Administrator {
                                        const wire::Record& head) const;
   Status ApplyRequest(const wire::Record& head, wire::AdminAction& action,
                       wire::Record& record) const;
+  Status ChangeNodes(const wire::AdminRequest& request, wire::AdminAction& action,
+                     wire::Record& record) const;
   wire::AdminAction MakeAction(const wire::AdminRequest& request, const wire::Record& record) const;
   std::optional<wire::AdminReply> MakeReply(const wire::AdminRequest& request,
                                             const wire::Record& head) const;
@@ -98,6 +102,7 @@ class Administrator {
   AdminQueue requests_;
   SnapshotPlanner snapshots_;
   CopyPlanner copies_;
+  Reconfigurator reconfigurator_;
   std::optional<wire::AdminState> state_;  // At the coordinator's head.
   std::optional<RollbackDriver> rollback_;
 };

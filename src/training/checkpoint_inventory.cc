@@ -2,23 +2,23 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 namespace neurocut::training {
-namespace {
-
-size_t CountRequiredDomains(const runtime::Topology& topology) {
-  const std::vector<uint32_t>& domains = topology.failure_domains;
-  return std::min<size_t>(2, std::set(domains.begin(), domains.end()).size());
-}
-
-}  // namespace
 
 CheckpointInventory::CheckpointInventory(const runtime::Topology& topology,
                                          const ReplicaTracker& replicas)
-    : topology_(topology),
-      replicas_(replicas),
-      required_domain_count_(CountRequiredDomains(topology)) {}
+    : topology_(topology), replicas_(replicas) {}
+
+size_t CheckpointInventory::required_domain_count() const {
+  std::optional<uint32_t> first_domain;
+  for (const NodeId server : topology_.servers()) {
+    if (!topology_.IsActive(server)) continue;
+    const uint32_t domain = topology_.failure_domains[server.value()];
+    if (domain != first_domain.value_or(domain)) return 2;
+    first_domain = domain;
+  }
+  return 1;
+}
 
 const wire::HeldCheckpoint* CheckpointInventory::FindCopy(NodeId server, PartitionId partition,
                                                           const wire::StateId& state) const {
@@ -60,11 +60,14 @@ std::vector<std::vector<std::vector<NodeId>>> CheckpointInventory::ListHolders(
 }
 
 bool CheckpointInventory::SpansRequiredDomains(std::span<const NodeId> servers) const {
-  const std::vector<uint32_t>& domains = topology_.failure_domains;
-  return std::ranges::any_of(servers, [&](NodeId server) {
-    return required_domain_count_ == 1 ||
-           domains[server.value()] != domains[servers.front().value()];
-  });
+  std::optional<uint32_t> first_domain;
+  for (const NodeId server : servers) {
+    if (topology_.IsOutgoing(server)) continue;
+    const uint32_t domain = topology_.failure_domains[server.value()];
+    if (domain != first_domain.value_or(domain)) return true;
+    first_domain = domain;
+  }
+  return first_domain && required_domain_count() == 1;
 }
 
 std::optional<PartitionId> CheckpointInventory::FindUnavailable(const wire::StateId& state) const {

@@ -27,7 +27,8 @@ class CheckpointInventory {
   std::vector<std::vector<std::vector<NodeId>>> ListHolders(
       const std::vector<wire::StateId>& states) const;
   // How many failure domains must hold each partition of a checkpoint: two, or the only one.
-  size_t required_domain_count() const { return required_domain_count_; }
+  size_t required_domain_count() const;
+  // Outgoing servers do not count, so their copies are replaced.
   bool SpansRequiredDomains(std::span<const NodeId> servers) const;
   // A partition whose checkpoint of `state` no running server holds.
   std::optional<PartitionId> FindUnavailable(const wire::StateId& state) const;
@@ -39,7 +40,6 @@ class CheckpointInventory {
  private:
   const runtime::Topology& topology_;
   const ReplicaTracker& replicas_;
-  const size_t required_domain_count_;
 };
 
 }  // namespace neurocut::training

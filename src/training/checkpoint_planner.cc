@@ -45,7 +45,9 @@ CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
 
 bool CheckpointPlanner::HasWorkingDisk(NodeId server, bool accepts_stalled_disk) const {
   const wire::ServerStatus* status = replicas_.FindStatus(server);
-  return status != nullptr && !status->storage().has_disk_error() &&
+  // The disk of an outgoing server is about to be lost.
+  return status != nullptr && !environment_.topology().IsOutgoing(server) &&
+         !status->storage().has_disk_error() &&
          (accepts_stalled_disk || !status->failures().is_disk_stalled());
 }
 
@@ -312,7 +314,8 @@ bool CheckpointPlanner::IsTargetFileReplicated(NodeId writer) const {
 
 void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
                                          wire::DesiredState& desired_state) const {
-  desired_state.mutable_scrub()->set_awaited_scrub_version(awaited_scrub_version_);
+  desired_state.mutable_scrub()->set_awaited_scrub_version(
+      std::max(awaited_scrub_version_, desired_state.scrub().awaited_scrub_version()));
   if (!IsWriter(server)) return;
   const bool has_target = target_ && !is_recovering;
   if (has_target) *desired_state.mutable_storage()->mutable_checkpoint_target() = target_->state();

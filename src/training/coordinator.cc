@@ -16,7 +16,7 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
                          replication::Election& election, const replication::PeerTracker& peers,
                          const replication::ConnectivityMonitor& connectivity,
                          Duration checkpoint_interval, SnapshotOptions snapshot_options,
-                         Version accepted_omission_version)
+                         Version accepted_omission_version, Duration repair_delay)
     : environment_(environment),
       settings_(settings),
       log_(log),
@@ -33,7 +33,7 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
       checkpoints_(environment, replicas_, checkpoint_interval),
       recovery_(environment, log, replicas_, connectivity, estimator_, accepted_omission_version),
       admin_({environment, settings, log, reports_, replicas_, checkpoints_, recovery_, queue_},
-             snapshot_options),
+             snapshot_options, repair_delay),
       desired_states_(epoch_, replicas_, roles_, checkpoints_, recovery_, admin_),
       reporter_(environment, replicas_, checkpoints_, recovery_, peers, reports_, log),
       committer_({environment, log, election, peers, sizer_, replicas_, checkpoints_, queue_,
@@ -51,6 +51,14 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
     EnterMode<StartupMode>(StartupMode::Parts{environment, settings, replicas_, committer_});
   }
   environment.Log(runtime::Severity::kInfo, fmt::format("coordinating epoch {}", epoch_.value()));
+}
+
+bool Coordinator::FollowTopology() {
+  if (!roles_.Update()) return true;
+  if (attempts_.has_attempt() || recovery_.is_active() || admin_.has_rollback()) return false;
+  replicas_.DropRemovedServers();
+  checkpoints_.UpdateWriters();
+  return true;
 }
 
 void Coordinator::HandleMessage(NodeId sender, wire::Envelope& message) {
@@ -145,6 +153,8 @@ void Coordinator::HandleNewHead() {
   // The view only shrinks until a step commits, or servers that fail in turn could prevent that.
   if (step_.empty() || has_new_state) replicas_.StartAdmissionDelays();
   attempts_.ObserveCommitEnd();
+  // The record of a change has no state of its own, and precedes the next attempt.
+  NEUROCUT_CHECK(FollowTopology());
   if (!has_new_state) return;
   if (auto* mode = std::get_if<StepMode>(&mode_)) return mode->FinishAttempt();
   std::get<ReplacementMode>(mode_).FinishAttempt();

@@ -31,7 +31,8 @@ class Coordinator {
               replication::LogReplica& log, replication::Election& election,
               const replication::PeerTracker& peers,
               const replication::ConnectivityMonitor& connectivity, Duration checkpoint_interval,
-              SnapshotOptions snapshot_options, Version accepted_omission_version);
+              SnapshotOptions snapshot_options, Version accepted_omission_version,
+              Duration repair_delay);
 
   Epoch epoch() const { return epoch_; }
   const ReplicaTracker& replicas() const { return replicas_; }
@@ -39,6 +40,9 @@ class Coordinator {
     return ListSegments(step_.batches());
   }
 
+  // Call it before each event. Returns false if the topology has changed during an attempt or a
+  // recovery, as only another coordinator can cause. This object must then be destroyed.
+  [[nodiscard]] bool FollowTopology();
   void HandleMessage(NodeId sender, wire::Envelope& message);
   void HandleLinkFailure(NodeId peer) { attempts_.HandleLinkFailure(peer); }
   TimePoint Advance();
@@ -71,7 +75,7 @@ class Coordinator {
   const Epoch epoch_;
 
   ReplicaTracker replicas_;
-  const dataflow::RoleAssignment roles_;
+  dataflow::RoleAssignment roles_;
   dataflow::WorkEstimator estimator_;
   BatchQueue queue_;
   StepSizer sizer_;

@@ -58,6 +58,7 @@ void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
   std::vector<NodeId> regular_holders;
   std::vector<NodeId> stand_ins;
   for (const NodeId holder : holders) {
+    if (topology_.IsOutgoing(holder)) continue;
     const bool is_regular =
         topology_.GetPartition(holder) == partition || std::ranges::count(servers, holder) != 0;
     (is_regular ? regular_holders : stand_ins).push_back(holder);
@@ -159,6 +160,7 @@ std::string CopyPlanner::DescribeMissingCopy(NodeId server, const wire::Record& 
   const uint32_t writer_count = std::min(CheckpointPlanner::kWriterCount,
                                          topology_.GetReplicaCount(topology_.GetPartition(server)));
   const bool lacks_own_copy = holders.size() < writer_count && checkpoints_.IsWriter(server) &&
+                              !topology_.IsOutgoing(server) &&
                               std::ranges::count(holders, server) == 0;
   if (lacks_own_copy || !inventory_.SpansRequiredDomains(holders)) {
     return fmt::format("snapshot {} lacks a copy", snapshot.version());

@@ -7,6 +7,12 @@ namespace {
 
 constexpr char kReplacedPayloadKey[] = "neurocut/replaced";
 
+Status MakeFinalError(const std::string& message) {
+  Status error(StatusCode::kPermissionDenied, message);
+  error.SetPayload(kReplacedPayloadKey, {});
+  return error;
+}
+
 }  // namespace
 
 bool MergeReplacementCounts(const ReplacementCounts& other, ReplacementCounts& counts) {
@@ -24,22 +30,22 @@ std::string GetCertificateName(std::string_view node_name, uint32_t replacement_
 }
 
 Status MakeReplacedError(std::string_view node_name, uint32_t replacement_count) {
-  Status error = MakeError(
-      StatusCode::kPermissionDenied,
+  return MakeFinalError(fmt::format(
       "{} was replaced, and only the files of its replacement {} can run it. On the old machine, "
       "disable the node. On the new one, copy its directory under hosts/ again",
-      node_name, replacement_count);
-  error.SetPayload(kReplacedPayloadKey, {});
-  return error;
+      node_name, replacement_count));
 }
 
 Status MakeRemovedError(std::string_view node_name) {
-  Status error = MakeError(StatusCode::kPermissionDenied,
-                           "{} was removed from the cluster. Disable the node, and delete its data "
-                           "directory",
-                           node_name);
-  error.SetPayload(kReplacedPayloadKey, {});
-  return error;
+  return MakeFinalError(fmt::format(
+      "{} was removed from the cluster. Disable the node, and delete its data directory",
+      node_name));
+}
+
+Status MakeDrainedError(std::string_view gateway_name) {
+  return MakeFinalError(
+      fmt::format("{0} was drained. Disable the node once `neurocut cluster remove {0}` has run",
+                  gateway_name));
 }
 
 bool IsReplacedError(const Status& status) {

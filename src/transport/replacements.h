@@ -23,8 +23,9 @@ std::string GetCertificateName(std::string_view node_name, uint32_t replacement_
 
 // The error that ends a process whose node has since had its replacement `replacement_count`.
 Status MakeReplacedError(std::string_view node_name, uint32_t replacement_count);
-// The error that ends the process of a removed node. IsReplacedError is true for it too.
+// These end a removed node and a drained gateway. IsReplacedError is true for them too.
 Status MakeRemovedError(std::string_view node_name);
+Status MakeDrainedError(std::string_view gateway_name);
 bool IsReplacedError(const Status& status);
 
 }  // namespace neurocut::transport

@@ -51,7 +51,7 @@ TEST(ClusterFileTest, TrainerModeOfEarlierReleasesHasNoEffect) {
 
 TEST(ClusterFileTest, ErrorsNameTheCause) {
   for (const auto& [old_text, new_text, cause] : std::vector<std::array<const char*, 3>>{
-           {"format_version = 1", "format_version = 4", "format_version is 4"},
+           {"format_version = 1", "format_version = 5", "format_version is 5"},
            {"format_version = 1", "", "format_version is missing"},
            {"replicas = 3", "replicas = 3 3", "line 6"},
            {"replicas = 3", "replicas = 2", "partitions (1) times replicas (2)"},

@@ -94,7 +94,7 @@ void AdminClient::SendDelayedRequests(Version head_version) {
   });
 }
 
-void AdminClient::CheckReply(const Request& request, Version floor,
+void AdminClient::CheckReply(Request request, Version floor,
                              const StatusOr<wire::AdminReply>& reply) {
   if (reply.ok()) {
     run_.history.CheckReplyVersion(Version(reply->version()), floor);
@@ -109,6 +109,7 @@ void AdminClient::CheckReply(const Request& request, Version floor,
     return;
   }
   const wire::AdminAction& action = found->second;
+  request.clear_change();  // An action keeps only its hash.
   const StatusCode expected_code =
       action.request().SerializeAsString() == request.SerializeAsString()
           ? static_cast<StatusCode>(action.error_code())

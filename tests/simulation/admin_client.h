@@ -62,7 +62,7 @@ class AdminClient final : public Observer {
   };
 
   void Send(const std::shared_ptr<OpenRequest>& open_request);
-  void CheckReply(const wire::AdminRequest& request, Version floor,
+  void CheckReply(wire::AdminRequest request, Version floor,
                   const StatusOr<wire::AdminReply>& reply);
   wire::AdminRequest DrawRequest();
   void SendDelayedRequests(Version head_version);

@@ -15,11 +15,7 @@ constexpr uint64_t kRangeLength = 4;
 
 Clients::Clients(Scheduler& scheduler, SimulatedCluster& cluster, HistoryChecker& checker,
                  const model::ModelSettings& settings)
-    : scheduler_(scheduler),
-      cluster_(cluster),
-      checker_(checker),
-      settings_(settings),
-      served_score_times_(cluster.topology().gateway_count, kDistantPast) {
+    : scheduler_(scheduler), cluster_(cluster), checker_(checker), settings_(settings) {
   PollStatus();
 }
 
@@ -149,7 +145,8 @@ void Clients::SendScore(uint32_t gateway_index, Duration interval) {
   runtime::ScoreRequest request{rows.Encode(), rows.row_count()};
   if (random.DrawBool(0.03)) request.min_version = checker_.seen_version().GetNext();
 
-  const NodeId node = cluster_.topology().GetGateway(gateway_index);
+  const NodeId node =
+      cluster_.topology().GetGateway(gateway_index % cluster_.topology().gateway_count);
   auto on_reply = [=, this, floor = std::max(checker_.seen_version(), request.min_version),
                    send_time = scheduler_.now()](const StatusOr<runtime::ScoreReply>& reply) {
     checker_.CheckScoreReply(row_indices, floor, cluster_.GetMachine(node).clock_offset, reply);
@@ -160,7 +157,7 @@ void Clients::SendScore(uint32_t gateway_index, Duration interval) {
       return;
     }
     ++counters_.served_score_count;
-    served_score_times_[gateway_index] = std::max(served_score_times_[gateway_index], send_time);
+    served_score_times_[node] = std::max(served_score_times_[node], send_time);
     if (request.min_version != Version()) return;
     counters_.max_score_latency =
         std::max(counters_.max_score_latency, scheduler_.now() - send_time);
@@ -171,7 +168,8 @@ void Clients::SendScore(uint32_t gateway_index, Duration interval) {
 }
 
 bool Clients::HasServedScoresSince(TimePoint time) const {
-  return std::ranges::min(served_score_times_) > time;
+  return std::ranges::all_of(cluster_.topology().gateways,
+                             [&](NodeId gateway) { return served_score_times_[gateway] > time; });
 }
 
 void Clients::PollStatus() {
@@ -199,9 +197,13 @@ std::string Clients::DescribeStatus() const {
   std::string text = fmt::format("phase {} at version {} ({})", report_->phase(),
                                  report_->version(), report_->detail());
   for (const wire::NodeReport& node : report_->nodes()) {
-    if (node.health() == wire::NodeReport::HEALTHY || text.size() > 400) continue;
-    text += fmt::format(", {} is {} at {}", cluster_.topology().GetName(NodeId(node.node())),
-                        wire::NodeReport::Health_Name(node.health()), node.version());
+    if ((node.health() == wire::NodeReport::HEALTHY && node.awaited_change().empty()) ||
+        text.size() > 400) {
+      continue;
+    }
+    text += fmt::format(", {} is {} at {} ({}{})", cluster_.topology().GetName(NodeId(node.node())),
+                        wire::NodeReport::Health_Name(node.health()), node.version(),
+                        node.lag_reason(), node.awaited_change());
   }
   return text;
 }

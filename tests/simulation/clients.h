@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "runtime/node_table.h"
 #include "tests/simulation/history_checker.h"
 #include "tests/simulation/simulated_cluster.h"
 
@@ -86,7 +87,8 @@ class Clients {
   bool is_producing_ = true;
   size_t open_batch_count_ = 0;
   ClientCounters counters_;
-  std::vector<TimePoint> served_score_times_;  // For each gateway, when the request was sent.
+  // For each gateway, when the request was sent.
+  runtime::NodeTable<TimePoint> served_score_times_{kDistantPast};
   TimePoint status_time_ = kDistantPast;
   std::optional<wire::ClusterReport> report_;
 };

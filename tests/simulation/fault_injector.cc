@@ -81,7 +81,7 @@ NodeId FaultInjector::DrawNode() {
   if (fraction < 0.15) return cluster_.GetCoordinator();
   if (fraction < 0.35) return scheduler_.DrawElement(topology_.ListControllers());
   if (fraction < 0.45) return topology_.GetGateway(random_.DrawBelow(topology_.gateway_count));
-  return NodeId(random_.DrawBelow(topology_.server_count()));
+  return topology_.servers()[random_.DrawBelow(topology_.server_count())];
 }
 
 std::vector<NodeId> FaultInjector::DrawSubset(double probability) {
@@ -215,10 +215,12 @@ void FaultInjector::FillDisk() {
 void FaultInjector::DamageDisk() {
   const NodeId node = DrawNode();
   const runtime::Role role = topology_.GetRole(node);
-  const std::vector<uint32_t>& domains = topology_.failure_domains;
-  const size_t copy_count = role == runtime::Role::kServer
-                                ? std::set(domains.begin(), domains.end()).size()
-                                : topology_.controller_count;
+  std::set<uint32_t> domains;
+  for (const NodeId server : topology_.servers()) {
+    if (topology_.IsActive(server)) domains.insert(topology_.failure_domains[server.value()]);
+  }
+  const size_t copy_count =
+      role == runtime::Role::kServer ? domains.size() : topology_.controller_count;
   if (role == runtime::Role::kGateway || copy_count == 1) return;
   SimulatedDisk& disk = cluster_.GetMachine(node).disk;
   const SimulatedDisk::Image& old_image =

@@ -91,6 +91,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--shape", options.shape, "The numbers of partitions and replicas")
       ->check(CLI::Range(1, 1000));
   app.add_flag("--admin", options.has_admin_actions, "Add random admin actions");
+  app.add_flag("--node-changes", options.has_node_changes, "Add, remove and repair nodes");
   app.add_flag("--ranges", options.has_ranges, "Add batches that claim ranges of sequences");
   const std::map<std::string, simulation::NoiseExtent> noise_extents = {
       {"faults", simulation::NoiseExtent::kFaults}, {"always", simulation::NoiseExtent::kAlways}};

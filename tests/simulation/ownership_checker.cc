@@ -51,10 +51,12 @@ void OwnershipChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers
 
 void OwnershipChecker::CheckPrepare(const wire::Prepare& prepare) {
   runtime::ServerSet& owners = attempts_[prepare.attempt()].owners;
-  const std::vector<NodeId> group_owners(prepare.members().begin(),
-                                         prepare.members().begin() + prepare.owner_count());
+  std::vector<NodeId> group_owners(prepare.members().begin(),
+                                   prepare.members().begin() + prepare.owner_count());
   const std::vector<NodeId> known_owners =
       owners.ListGroupMembers(topology_, topology_.GetPartition(group_owners.front()));
+  // A leader may pass on an old Prepare after one of its owners has been removed.
+  std::erase_if(group_owners, [this](NodeId owner) { return !topology_.IsMember(owner); });
   scheduler_.Expect(known_owners.empty() || std::ranges::is_permutation(known_owners, group_owners),
                     "attempt {}.{} has two sets of owners", prepare.attempt().epoch(),
                     prepare.attempt().number());
@@ -91,9 +93,9 @@ std::string_view OwnershipChecker::FindQuorumViolation(const Attempt& attempt,
                                                        std::span<const NodeId> members,
                                                        bool is_step) const {
   if (members.empty()) return "a replica";
-  const bool has_dedicated_scorers =
-      !std::ranges::all_of(topology_.ListGroupMembers(topology_.GetPartition(members.front())),
-                           [this](NodeId member) { return roles_.IsTrainer(member); });
+  const bool has_dedicated_scorers = !std::ranges::all_of(
+      topology_.ListGroupMembers(topology_.GetPartition(members.front())),
+      [this](NodeId member) { return roles_.IsTrainer(member) || !topology_.IsActive(member); });
   // A row is at least one standard row, so this may miss a large batch but never invents one.
   const bool is_large_batch = attempt.batches.size() == 1 &&
                               attempt.max_batch_row_count > tuning_.steps.max_training_pass_size;
@@ -104,7 +106,7 @@ std::string_view OwnershipChecker::FindQuorumViolation(const Attempt& attempt,
     const uint32_t domain = topology_.failure_domains[member.value()];
     const bool is_prepared = attempt.prepared_servers.Contains(member);
     domains.insert(domain);
-    if (!has_dedicated_scorers || !roles_.IsTrainer(member)) {
+    if (topology_.IsActive(member) && (!has_dedicated_scorers || !roles_.IsTrainer(member))) {
       prepared_scorer_surplus += is_prepared ? 1 : -1;
     }
     if (is_prepared) {
@@ -129,6 +131,7 @@ void OwnershipChecker::OnDecision(const wire::Decision& decision, bool /*is_late
     return;
   }
   Attempt& attempt = attempts_[state.attempt()];
+  roles_.Update();
   attempt.written_parameters = {};
   const runtime::ServerSet view(decision.record().view());
   const bool is_step = !decision.record().segments().empty();

@@ -49,7 +49,7 @@ class OwnershipChecker final : public Observer {
   Scheduler& scheduler_;
   const runtime::Topology& topology_;
   const runtime::Tuning& tuning_;
-  const dataflow::RoleAssignment roles_;
+  dataflow::RoleAssignment roles_;
   std::map<wire::AttemptId, Attempt> attempts_;
   std::map<uint64_t, wire::AttemptId> committed_attempts_;  // By version.
 };

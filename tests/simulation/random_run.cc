@@ -2,6 +2,7 @@
 
 #include "tests/simulation/admin_client.h"
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/node_changes.h"
 #include "tests/simulation/noisy_hosts.h"
 #include "tests/simulation/partial_faults.h"
 
@@ -141,7 +142,8 @@ std::vector<NodeId> DrawDispensableNodes(Simulation& simulation, bool needs_cold
   std::ranges::rotate(nodes, nodes.begin() + random.DrawBelow(nodes.size()));
   nodes.resize(nodes.size() -
                std::min<size_t>(nodes.size(), topology.majority() + (needs_cold_start ? 1 : 0)));
-  const uint32_t domain = simulation.scheduler.DrawElement(topology.failure_domains);
+  const uint32_t domain =
+      topology.failure_domains[simulation.scheduler.DrawElement(topology.servers()).value()];
   for (uint32_t index = 0; index < topology.partition_count; ++index) {
     std::vector<NodeId> members = topology.ListGroupMembers(PartitionId(index));
     std::erase_if(
@@ -192,6 +194,11 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   // Only a large model has snapshots of several chunks.
   const bool is_model_large = source.random().DrawBool(0.04) && !options.shape;
   if (is_model_large) cluster.partition_count = 1 + source.random().DrawBelow(2);
+  if (options.has_node_changes) cluster.max_added_node_count = 100;
+  if (options.has_node_changes && source.random().DrawBool(0.5)) {
+    cluster.repair_delay = source.DrawDuration(1s, 4s);
+    cluster.replica_count = 4;  // So that some groups can spare a server.
+  }
   if (options.shape) std::tie(cluster.partition_count, cluster.replica_count) = *options.shape;
   std::unique_ptr<model::Network> model =
       is_model_large ? MakeDenseModel(3, 100 + 60 * cluster.partition_count)
@@ -230,6 +237,14 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   if (options.has_admin_actions) {
     admin.StartRandomRequests(scheduler.DrawDuration(1s, 8s), scheduler.now() + fault_duration);
   }
+  std::optional<NodeChanges> node_changes;
+  if (options.has_node_changes) {
+    node_changes.emplace(simulation, admin);
+    node_changes->StartRandomChanges(scheduler.DrawDuration(3s, 8s),
+                                     scheduler.now() + fault_duration);
+    if (cluster.repair_delay != 0s)
+      node_changes->StartRandomLosses(scheduler.now() + fault_duration);
+  }
   FaultInjector faults(simulation, fault_duration);
   std::optional<NoisyHosts> noise;
   if (options.noise != NoiseExtent::kNone) {
@@ -238,10 +253,9 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   scheduler.RunFor(fault_duration);
   if (noise && options.noise == NoiseExtent::kFaults) noise->Stop();
   scheduler.Trace("phase: no new faults");
-  if (options.has_admin_actions) {
-    admin.FinishRequests();
-    ExpectRollbackToOldestSnapshot(admin);
-  }
+  if (options.has_admin_actions || node_changes) admin.FinishRequests();
+  if (node_changes) node_changes->ExpectCompletion();
+  if (options.has_admin_actions) ExpectRollbackToOldestSnapshot(admin);
   simulation.ExpectProgress();
   const Duration recovery_time = scheduler.now().time_since_epoch() - fault_duration;
   if (!faults.has_latent_damage() && scheduler.random().DrawBool(0.5)) {
@@ -258,7 +272,8 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   simulation.ExpectProgress();
   if (scheduler.random().DrawBool(0.25)) ExpectTrimmedLogs(simulation);
   std::optional<Duration> partial_fault_outage;
-  if (options.has_partial_faults && !faults.has_latent_damage()) {
+  // A repair could move one of the servers that the partial faults leave healthy.
+  if (options.has_partial_faults && !faults.has_latent_damage() && cluster.repair_delay == 0s) {
     const TimePoint fault_end_time(fault_duration + FaultInjector::kMaxFaultDuration);
     scheduler.RunFor(std::max<Duration>(0s, fault_end_time - scheduler.now()));
     simulation.ExpectHealth();
@@ -270,6 +285,13 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
     if (options.has_admin_actions) admin.FinishRequests();
     simulation.ExpectProgress();
   }
+  std::set<std::string_view> admin_branches = admin.reached_branches();
+  if (node_changes) {
+    for (const runtime::NodeState state : node_changes->reached_states()) {
+      admin_branches.insert(runtime::GetStateName(state));
+    }
+    if (node_changes->move_count() != 0) admin_branches.insert("moved");
+  }
   return {scheduler.failure(),
           description,
           scheduler.GetRunHash(),
@@ -278,7 +300,7 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
           recovery_time,
           simulation.coverage.counts(),
           partial_fault_outage,
-          admin.reached_branches()};
+          std::move(admin_branches)};
 }
 
 }  // namespace neurocut::simulation

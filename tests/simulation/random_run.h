@@ -29,6 +29,8 @@ struct RunOptions {
   // oldest snapshot between those.
   bool has_admin_actions = false;
   bool has_ranges = false;  // Adds a producer with ProducerOptions::has_ranges.
+  // Adds random changes of the nodes during the random faults, and often a short repair delay.
+  bool has_node_changes = false;
   NoiseExtent noise = NoiseExtent::kNone;
   // Called before the first event.
   std::function<void(Simulation&)> plant_bug;
@@ -43,7 +45,7 @@ struct RunResult {
   Duration recovery_time{};  // From the start of the last fault at the latest, to full health.
   BranchCounts branch_counts = {};
   std::optional<Duration> partial_fault_outage;  // Absent if the run had no partial faults.
-  std::set<std::string_view> admin_branches;     // See AdminClient.
+  std::set<std::string_view> admin_branches;     // See AdminClient. Also the reached node states.
 };
 
 // Runs clients under random faults, and expects progress once the faults stop. Then it may keep

@@ -44,6 +44,9 @@ runtime::Topology BuildTopology(const model::Network& model, const ClusterOption
     topology.names.push_back(fmt::format("server-{}", index));
     topology.failure_domains.push_back(options.zone_count == 0 ? index
                                                                : index % options.zone_count);
+    if (options.zone_count != 0) {
+      topology.members[index].zone = fmt::format("zone-{}", index % options.zone_count);
+    }
   }
   for (uint32_t index = 0; index < topology.controller_count; ++index) {
     topology.names.push_back(fmt::format("controller-{}", index));
@@ -64,33 +67,32 @@ SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const model::Network& m
       snapshot_interval_(options.snapshot_interval),
       snapshot_budget_bytes_(options.snapshot_budget_bytes),
       max_log_memory_bytes_(options.max_log_memory_bytes),
-      topology_(BuildTopology(model, options)),
+      repair_delay_(options.repair_delay),
+      first_topology_(BuildTopology(model, options)),
+      topology_(first_topology_),
       costs_(options.costs),
-      links_(costs_ ? topology_.node_count() : 0),
+      links_(costs_ ? topology_.node_count() + options.max_added_node_count : 0),
       tuning_(options.tuning),
       network_(scheduler),
       consensus_(scheduler, network_, topology_,
                  std::bind_front(&SimulatedCluster::HandleWrite, this)),
-      machines_(topology_.node_count()),
-      has_power_(topology_.node_count(), true),
-      processes_(topology_.node_count()) {
+      machines_(topology_.node_count() + options.max_added_node_count),
+      has_power_(machines_.size(), true),
+      processes_(machines_.size()) {
   network_.conditions() = options.links;
-  for (const NodeId node : ListNodes()) {
+  for (NodeId node; node.value() < machines_.size(); node = node.GetNext()) {
     GetMachine(node).slice_duration = options.slice_duration;
     GetMachine(node).max_disk_job_duration = options.max_disk_job_duration;
     if (costs_) {
       GetMachine(node).cpu = std::make_unique<SimulatedCpu>(
-          scheduler_, *costs_, topology_.GetRole(node) != runtime::Role::kServer);
+          scheduler_, *costs_, topology_.IsMember(node) && !topology_.IsServer(node));
     }
+  }
+  for (const NodeId node : ListNodes()) {
+    if (options.max_added_node_count != 0) ResetTopology(node);
     ResetClock(node);
     scheduler_.Schedule(scheduler_.DrawDuration(1ms, 200ms), [this, node] { Start(node); });
   }
-}
-
-std::vector<NodeId> SimulatedCluster::ListNodes() const {
-  std::vector<NodeId> nodes(topology_.node_count());
-  for (uint32_t index = 0; index < nodes.size(); ++index) nodes[index] = NodeId(index);
-  return nodes;
 }
 
 NodeId SimulatedCluster::GetCoordinator() const {
@@ -103,8 +105,10 @@ void SimulatedCluster::ResetClock(NodeId node) {
 }
 
 void SimulatedCluster::Start(NodeId node) {
-  if (IsUp(node)) return;
+  if (IsUp(node) || HasEnded(node)) return;
   scheduler_.Trace("fault: {} starts", topology_.GetName(node));
+  // The write of the configuration file may have been lost.
+  if (GetMachine(node).topology && scheduler_.random().DrawBool(0.3)) ResetTopology(node);
   Machine& machine = GetMachine(node);
   const auto process = std::make_shared<SimulatedProcess>(
       scheduler_, static_cast<ProcessHost&>(*this), machine, node);
@@ -120,6 +124,7 @@ void SimulatedCluster::Start(NodeId node) {
           roles::ControllerOptions{.checkpoint_interval = checkpoint_interval_,
                                    .snapshots = {snapshot_interval_, snapshot_budget_bytes_},
                                    .accepted_omission_version = accepted_omission_version_,
+                                   .repair_delay = repair_delay_,
                                    .max_log_memory_bytes = max_log_memory_bytes_}));
     case runtime::Role::kGateway:
       return process->Start(std::make_unique<roles::GatewayNode>(*process, model_.settings()));
@@ -171,15 +176,19 @@ void SimulatedCluster::Transmit(NodeId sender, std::span<const NodeId> receivers
   for (Observer* observer : observers_) observer->OnSend(sender, receivers, message);
   if (!IsUp(sender)) return;
   const uint64_t size = costs_ ? costs_->get_message_size(message) : 0;
+  const auto configuration = GetConfiguration(sender);
   for (const NodeId receiver : receivers) {
+    NEUROCUT_CHECK(receiver.value() < processes_[sender.value()]->topology().node_count());
+    if (!processes_[sender.value()]->topology().IsMember(receiver)) continue;
     if (!costs_ || receiver == sender) {
-      StartTransit({sender, receiver, message}, scheduler_.now());
+      StartTransit({sender, receiver, message, {}, configuration}, scheduler_.now());
       continue;
     }
-    scheduler_.ScheduleAt(GetMachine(sender).cpu->ChargeMessage(Thread::kEventLoop, size),
-                          [this, packet = Packet{sender, receiver, message, size}]() mutable {
-                            if (IsUp(packet.sender)) SendOnNetworkThread(std::move(packet));
-                          });
+    scheduler_.ScheduleAt(
+        GetMachine(sender).cpu->ChargeMessage(Thread::kEventLoop, size),
+        [this, packet = Packet{sender, receiver, message, size, configuration}]() mutable {
+          if (IsUp(packet.sender)) SendOnNetworkThread(std::move(packet));
+        });
   }
 }
 
@@ -252,6 +261,7 @@ void SimulatedCluster::PostPacket(Packet packet) {
     if (packet.charged_size) {
       GetMachine(packet.receiver).cpu->ChargeMessage(Thread::kEventLoop, *packet.charged_size);
     }
+    if (GetMachine(packet.receiver).topology && !ExchangeConfigurations(process, packet)) return;
     process.node().HandleMessage(packet.sender, packet.message);
   });
 }
@@ -259,7 +269,9 @@ void SimulatedCluster::PostPacket(Packet packet) {
 void SimulatedCluster::ReportLinkFailure(NodeId node, NodeId peer) {
   if (!IsUp(node)) return;
   SimulatedProcess& process = *processes_[node.value()];
-  process.Post([&process, peer] { process.node().HandleLinkFailure(peer); });
+  process.Post([&process, peer] {
+    if (peer.value() < process.topology().node_count()) process.node().HandleLinkFailure(peer);
+  });
 }
 
 void SimulatedCluster::HandleLog(NodeId node, std::string_view message) {
@@ -277,6 +289,7 @@ void SimulatedCluster::HandleHalt(NodeId node, const Status& error) {
 void SimulatedCluster::HandleWrite(const std::string& bytes, bool is_late) {
   scheduler_.Expect(decision_.ParseFromString(bytes), "the register got a malformed decision");
   for (Observer* observer : observers_) observer->OnDecision(decision_, is_late);
+  ObserveConfiguration(decision_.record().admin_state().configuration());
 }
 
 }  // namespace neurocut::simulation

@@ -23,6 +23,9 @@ struct ClusterOptions {
   uint32_t gateway_count = 2;
   uint32_t zone_count = 0;  // Servers are dealt to the zones in turn; 0 gives each its own.
   Duration checkpoint_interval = 2s;
+  // Each process has a topology of its own unless this is 0. A moved server counts as added.
+  uint32_t max_added_node_count = 0;
+  Duration repair_delay{};
   Duration snapshot_interval = 1h;
   uint64_t snapshot_budget_bytes = 0;
   uint64_t max_log_memory_bytes = UINT64_MAX;
@@ -59,6 +62,7 @@ class SimulatedCluster final : private ProcessHost {
   SimulatedCluster(Scheduler& scheduler, const model::Network& model,
                    const ClusterOptions& options);
 
+  // The committed one.
   const runtime::Topology& topology() const override { return topology_; }
   const runtime::Tuning& tuning() const override { return tuning_; }
   SimulatedNetwork& network() { return network_; }
@@ -67,7 +71,7 @@ class SimulatedCluster final : private ProcessHost {
   bool IsUp(NodeId node) const { return processes_[node.value()] != nullptr; }
   // Requires IsUp(node).
   runtime::Node& GetNode(NodeId node) { return processes_[node.value()]->node(); }
-  std::vector<NodeId> ListNodes() const;
+  std::vector<NodeId> ListNodes() const { return topology_.ListNodes(); }
   // The register's value.
   const wire::Decision& decision() const { return decision_; }
   NodeId GetCoordinator() const;
@@ -98,6 +102,7 @@ class SimulatedCluster final : private ProcessHost {
     NodeId receiver;
     wire::Envelope message;
     std::optional<uint64_t> charged_size;  // Absent if the message costs no CPU time.
+    std::shared_ptr<const wire::Configuration> configuration;  // The sender's; null for the first.
   };
 
   void Transmit(NodeId sender, std::span<const NodeId> receivers,
@@ -118,13 +123,26 @@ class SimulatedCluster final : private ProcessHost {
   void ReportLinkFailure(NodeId node, NodeId peer);
   void HandleWrite(const std::string& bytes, bool is_late);
 
+  // Whether the node's machine knows that it is removed, or that it is a drained gateway.
+  bool HasEnded(NodeId node) const;
+  std::shared_ptr<const wire::Configuration> GetConfiguration(NodeId node) const;
+  // To that of the node's cluster file, which is the first configuration with the node.
+  void ResetTopology(NodeId node);
+  void ObserveConfiguration(const wire::Configuration& configuration);
+  void EndIfRemoved(NodeId node);
+  // Returns whether `receiver` gets the packet's message.
+  bool ExchangeConfigurations(SimulatedProcess& receiver, const Packet& packet);
+
   Scheduler& scheduler_;
   const model::Network& model_;
   const Duration checkpoint_interval_;
   const Duration snapshot_interval_;
   const uint64_t snapshot_budget_bytes_;
   const uint64_t max_log_memory_bytes_;
-  const runtime::Topology topology_;
+  const Duration repair_delay_;
+  const runtime::Topology first_topology_;
+  runtime::Topology topology_;
+  std::vector<std::shared_ptr<const wire::Configuration>> configurations_{1};  // By number.
   const std::optional<CostModel> costs_;
   SimulatedLinks links_;  // Empty without costs_.
   const runtime::Tuning tuning_;

@@ -169,6 +169,16 @@ function drawFigures(status) {
   );
 }
 
+function listChanges({ nodes, repair }) {
+  const changes = ["joining", "draining", "leaving", "moving"].flatMap((state) => {
+    const changing = nodes.filter((node) => node.state === state);
+    if (changing.length === 0) return [];
+    const { name, awaited } = changing.find((node) => node.awaited) ?? changing[0];
+    return `${changing.length} ${state}, such as ${name}: ${awaited || "done"}`;
+  });
+  return repair ? [`Repair: ${repair}`, ...changes] : changes;
+}
+
 function drawProblems(nodes, warnings) {
   const items = PROBLEM_STATES.flatMap((state) => {
     const names = nodes
@@ -299,7 +309,7 @@ function drawStatus(status) {
   select("main").classList.remove("outdated");
   drawHeadline(status);
   drawFigures(status);
-  drawProblems(status.nodes, listDataWarnings(status));
+  drawProblems(status.nodes, [...listChanges(status), ...listDataWarnings(status)]);
   drawData(status);
   resizeChildren(select("#charts"), CHARTS.length, "section").forEach((section, index) =>
     drawChart(section, CHARTS[index]),

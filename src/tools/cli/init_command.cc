@@ -27,6 +27,7 @@ struct InitOptions {
   uint32_t checkpoint_interval_ms = cluster::kDefaultCheckpointIntervalMs;
   uint32_t snapshot_interval_ms = cluster::kDefaultSnapshotIntervalMs;
   uint32_t snapshot_budget_mb = 0;
+  uint32_t repair_delay_ms = cluster::kDefaultRepairDelayMs;
   uint32_t score_latency_target_ms = cluster::kDefaultScoreLatencyTargetMs;
 };
 
@@ -138,6 +139,7 @@ Status RunInit(InitOptions options) {
   placement.config.checkpoint_interval_ms = options.checkpoint_interval_ms;
   placement.config.snapshot_interval_ms = options.snapshot_interval_ms;
   placement.config.snapshot_budget_mb = options.snapshot_budget_mb;
+  placement.config.repair_delay_ms = options.repair_delay_ms;
   placement.config.score_latency_target_ms = options.score_latency_target_ms;
   RETURN_IF_ERROR(cluster::WriteDeployment(placement.config, options.model, *network,
                                            options.output_directory));
@@ -208,6 +210,10 @@ void AddInitCommand(CLI::App& app) {
   command
       .add_option("--score-latency-target-ms", options->score_latency_target_ms,
                   "In an overload, scores that would take longer are refused")
+      ->capture_default_str();
+  command
+      .add_option("--repair-delay-ms", options->repair_delay_ms,
+                  "Silence after which a server's partition gets another replica, or 0 for never")
       ->capture_default_str();
   SetCommandAction(command, [options] { return RunInit(*options); });
 }

@@ -7,6 +7,7 @@
 #include "tools/cli/archive_command.h"
 #include "tools/cli/bench_command.h"
 #include "tools/cli/calibrate_command.h"
+#include "tools/cli/cluster_command.h"
 #include "tools/cli/command.h"
 #include "tools/cli/confirm_move_command.h"
 #include "tools/cli/down_command.h"
@@ -50,6 +51,7 @@ int main(int argc, char** argv) {
   neurocut::tools::AddInitCommand(app);
   neurocut::tools::AddReplaceCommand(app);
   neurocut::tools::AddCredentialsCommand(app);
+  neurocut::tools::AddClusterCommand(app);
   neurocut::tools::AddNodeCommand(app);
   neurocut::tools::AddConfirmMoveCommand(app);
   neurocut::tools::AddBenchCommand(app);

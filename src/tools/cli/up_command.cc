@@ -50,6 +50,9 @@ void AddUpCommand(CLI::App& app) {
                      "Time between automatic snapshots, or 0 for none (default: 3600000)");
   add_count("--snapshot-budget-mb", cluster.snapshot_budget_mb, UINT32_MAX,
             "Disk space for snapshots on each server (default: from the partitions' size)");
+  command.add_option("--repair-delay-ms", cluster.repair_delay_ms,
+                     "Silence after which a server's partition gets another replica, or 0 for "
+                     "never (default: 300000)");
   add_count("--score-latency-target-ms", cluster.score_latency_target_ms,
             cluster::kMaxScoreLatencyTargetMs,
             "In an overload, scores that would take longer are refused (default: 50)");

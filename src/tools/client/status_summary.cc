@@ -99,6 +99,26 @@ void AppendServerLoad(const std::vector<const Json*>& nodes, std::string& output
              output);
 }
 
+// One line for each state and reason.
+void AppendChanges(const Json& json, std::string& output) {
+  std::map<std::pair<std::string, std::string>, std::vector<std::string>> names_by_progress;
+  for (const Json& node : json.at("nodes")) {
+    if (node.value("state", "active") == "active") continue;
+    names_by_progress[{node.at("state"), node.at("awaited")}].push_back(node.at("name"));
+  }
+  std::string_view label = "Changes";
+  for (const auto& [progress, names] : names_by_progress) {
+    AppendLine(std::exchange(label, ""),
+               fmt::format("{}{} {}: {}", names.front(),
+                           names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
+                           progress.first, progress.second.empty() ? "done" : progress.second),
+               output);
+  }
+  if (const std::string repair = json.value("repair", ""); !repair.empty()) {
+    AppendLine("Repair", repair, output);
+  }
+}
+
 void AppendNodes(const Json& json, StatusStyle style, std::string& output) {
   std::map<std::string, std::vector<const Json*>> nodes_by_health;
   std::vector<const Json*> slow_nodes;
@@ -127,6 +147,7 @@ void AppendNodes(const Json& json, StatusStyle style, std::string& output) {
   AppendNodeList("Lagging", nodes_by_health["lagging"], magenta, style, output);
   AppendNodeList("Loading", nodes_by_health["loading"], blue, style, output);
   AppendNodeList("Slow", slow_nodes, yellow, style, output);
+  AppendChanges(json, output);
 }
 
 // One item on each line, up to the limit of `style`.

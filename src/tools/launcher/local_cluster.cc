@@ -11,6 +11,7 @@
 #include "plan/sizing.h"
 #include "roles/wait_until.h"
 #include "tools/launcher/model_mirror.h"
+#include "tools/launcher/online_resize.h"
 #include "tools/launcher/recovery_checks.h"
 #include "tools/launcher/resize.h"
 #include "transport/posix_directory.h"
@@ -102,12 +103,13 @@ Status ApplySettings(const LocalClusterOptions& options, LocalCluster& cluster) 
   config.snapshot_budget_mb = options.snapshot_budget_mb.value_or(config.snapshot_budget_mb);
   config.score_latency_target_ms =
       options.score_latency_target_ms.value_or(config.score_latency_target_ms);
+  config.repair_delay_ms = options.repair_delay_ms.value_or(config.repair_delay_ms);
   const bool sets_http_ports = options.http_port || cluster.is_new;
   uint32_t http_port = options.http_port.value_or(cluster::kDefaultHttpPort);
   if (sets_http_ports) config.has_automatic_http_ports = http_port == 0;
   for (cluster::NodeConfig& node : config.nodes) {
     node.thread_count = options.thread_count.value_or(node.thread_count);
-    if (node.role != runtime::Role::kGateway) continue;
+    if (node.role != runtime::Role::kGateway || !node.is_present()) continue;
     node.thread_count = options.gateway_thread_count.value_or(node.thread_count);
     if (!sets_http_ports || config.has_automatic_http_ports) continue;
     if (http_port > UINT16_MAX)
@@ -127,6 +129,7 @@ Status ReserveAllPorts(LocalCluster& cluster) {
   };
   std::vector<PortUse> uses;
   for (cluster::NodeConfig& node : cluster.config.nodes) {
+    if (!node.is_present()) continue;
     uses.push_back({node.host, node.port});
     if (node.role == runtime::Role::kController)
       uses.push_back({node.host, node.etcd_port, consensus::kEtcdPortCount});
@@ -193,7 +196,7 @@ Status ResizeCluster(const LocalClusterOptions& options, const plan::Placement& 
   RETURN_IF_ERROR(ReserveAllPorts(cluster));
   const cluster::ClusterConfig public_config = cluster.config;
   for (cluster::NodeConfig& node : cluster.config.nodes) {
-    if (node.role != runtime::Role::kGateway) continue;
+    if (node.role != runtime::Role::kGateway || !node.is_present()) continue;
     ASSIGN_OR_RETURN(node.http_port, cluster.ports.AllocatePorts(node.host, 1));
   }
   const fs::path network_directory = cluster.paths.GetResizeDirectory() / "network";
@@ -237,6 +240,9 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
                      DesignCluster(options, plan::ProfileNetwork(*network, *options.model)));
   } else {
     ASSIGN_OR_RETURN(cluster.config, cluster::ReadClusterFile(paths.GetClusterFile()));
+    // The supervisor may have ended before it followed a change. It reserves the ports below.
+    RETURN_IF_ERROR(FollowConfiguration(cluster));
+    cluster.ports = {};
     RETURN_IF_ERROR(CheckNodesHaveData(cluster, options.accepted_cluster_id));
     RepairModel(paths.GetConfigDirectory() / cluster.config.model_path, paths.GetNodesDirectory());
     RETURN_IF_ERROR(CheckCompatibility(options, cluster));

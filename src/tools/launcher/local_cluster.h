@@ -36,6 +36,7 @@ struct LocalClusterOptions {
   std::optional<uint32_t> snapshot_interval_ms;
   std::optional<uint32_t> snapshot_budget_mb;
   std::optional<uint32_t> score_latency_target_ms;
+  std::optional<uint32_t> repair_delay_ms;
   // See HistoryOptions.
   std::string accepted_cluster_id;
   std::string kept_cluster_id;
@@ -53,7 +54,7 @@ struct LocalCluster {
 // Runs the nodes of a cluster, exports its network into a directory, and stops the nodes.
 // Returns the cluster id that clients see.
 using ClusterExporter =
-    std::function<StatusOr<std::string>(const LocalCluster&, const std::filesystem::path&)>;
+    std::function<StatusOr<std::string>(LocalCluster&, const std::filesystem::path&)>;
 
 // Locks the data directory, creates, checks or resizes its configuration, and reserves its ports.
 StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,

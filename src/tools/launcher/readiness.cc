@@ -28,11 +28,12 @@ Readiness SummarizeStatus(const nlohmann::json& status, uint32_t server_count) {
 
 }  // namespace
 
-StatusOr<std::vector<Endpoint>> ListGatewayEndpoints(const LocalCluster& cluster) {
-  ClientOptions options{.urls = cluster.config.ListUrls()};
-  if (cluster.config.is_secure()) {
-    options.ca_file = cluster.paths.GetClientDirectory() / cluster::kAuthorityFileName;
-    options.token_file = cluster.paths.GetClientDirectory() / cluster::kAdminTokenFileName;
+StatusOr<std::vector<Endpoint>> ListGatewayEndpoints(const LocalPaths& paths,
+                                                     const cluster::ClusterConfig& config) {
+  ClientOptions options{.urls = config.ListUrls()};
+  if (config.is_secure()) {
+    options.ca_file = paths.GetClientDirectory() / cluster::kAuthorityFileName;
+    options.token_file = paths.GetClientDirectory() / cluster::kAdminTokenFileName;
   }
   return ResolveEndpoints(options);
 }

@@ -17,8 +17,10 @@ struct Readiness {
   std::string detail;                  // What the cluster is waiting for.
 };
 
-// Returns one endpoint for each gateway, with the admin token if the cluster is secure.
-StatusOr<std::vector<Endpoint>> ListGatewayEndpoints(const LocalCluster& cluster);
+// Returns one endpoint for each of config.ListUrls(), with the admin token if the cluster is
+// secure.
+StatusOr<std::vector<Endpoint>> ListGatewayEndpoints(const LocalPaths& paths,
+                                                     const cluster::ClusterConfig& config);
 
 // Scores a row through each of `gateways`, and reads the status. Blocks for up to 2 seconds for
 // each request that gets no response.

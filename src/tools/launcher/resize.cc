@@ -37,7 +37,7 @@ Status CopyCredentials(const fs::path& source, const cluster::ClusterConfig& con
                    cluster::ReadClusterFile(source / cluster::kClusterFileName));
   for (const cluster::NodeConfig& node : config.nodes) {
     // The files of a server that an earlier resize removed may be of an earlier authority.
-    if (old_config.FindNode(node.name).ok()) continue;
+    if (old_config.HasName(node.name)) continue;
     RETURN_IF_ERROR(cluster::WriteNodeCredentials(destination / "authority", node, credentials));
   }
   return OkStatus();
@@ -120,7 +120,10 @@ StatusOr<std::optional<plan::Placement>> ChooseNewPlacement(const LocalClusterOp
                                           memory_bytes, CountAvailableCores()));
   cluster::ClusterConfig planned = cluster.config;
   ReplaceServers(placement, planned);
-  if (cluster::GetLayoutId(planned) == cluster::GetLayoutId(cluster.config)) return std::nullopt;
+  if (cluster.config.configuration_number == 0 &&
+      cluster::GetLayoutId(planned) == cluster::GetLayoutId(cluster.config)) {
+    return std::nullopt;
+  }
   return placement;
 }
 

@@ -49,7 +49,8 @@ Status CheckFailingNodes(const LocalCluster& cluster, const std::vector<NodeId>&
          ++group_counts[topology.GetPartition(node).value()] ==
              topology.GetReplicaCount(topology.GetPartition(node))) ||
         (role == runtime::Role::kController && ++controller_count == topology.majority()) ||
-        (role == runtime::Role::kGateway && ++gateway_count == topology.gateway_count)) {
+        (role == runtime::Role::kGateway && !topology.IsOutgoing(node) &&
+         ++gateway_count == cluster.config.ListUrls().size())) {
       const std::filesystem::path log_path = cluster.paths.GetLogFile(topology.GetName(node));
       return MakeError(StatusCode::kUnavailable,
                        "the cluster cannot start, because {} keeps failing. {} ends with:{}",
@@ -72,16 +73,18 @@ bool NeedsOtherIds(const LocalClusterOptions& options, const std::string& detail
 
 Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Supervisor& supervisor,
                       const FileDescriptor& ready_pipe) {
-  ASSIGN_OR_RETURN(std::vector<Endpoint> all_gateways, ListGatewayEndpoints(cluster));
-  const runtime::Topology topology = cluster::BuildTopology(cluster.config);
   const TimePoint start_time = BootClock::now();
   TimePoint progress_time = start_time + kProgressInterval;
   TimePoint serving_time = kDistantFuture;
   TimePoint refusal_time = kDistantFuture;
   while (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) {
     RemoveFirstStartMarker(cluster);  // Batches can commit before every node is healthy.
+    // An interrupted change of the nodes may complete meanwhile.
+    const runtime::Topology topology = cluster::BuildTopology(cluster.config);
+    ASSIGN_OR_RETURN(std::vector<Endpoint> all_gateways,
+                     ListGatewayEndpoints(cluster.paths, cluster.config));
     std::vector<NodeId> failing_nodes;
-    for (NodeId node; node.value() < topology.node_count(); node = node.GetNext()) {
+    for (const NodeId node : topology.ListNodes()) {
       if (supervisor.IsFailing(node)) failing_nodes.push_back(node);
     }
     RETURN_IF_ERROR(CheckFailingNodes(cluster, failing_nodes));
@@ -89,9 +92,10 @@ Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Sup
     const auto identity = std::make_shared<ClusterIdentity>();
     for (Endpoint& gateway : all_gateways) gateway.cluster = identity;
     std::vector<Endpoint> gateways;
-    for (uint32_t index = 0; index < topology.gateway_count; ++index) {
-      if (!supervisor.IsFailing(topology.GetGateway(index)))
-        gateways.push_back(all_gateways[index]);
+    for (auto endpoint = all_gateways.begin(); const NodeId gateway : topology.gateways) {
+      if (topology.IsOutgoing(gateway)) continue;
+      if (!supervisor.IsFailing(gateway)) gateways.push_back(*endpoint);
+      ++endpoint;
     }
     Readiness readiness = CheckReadiness(gateways, topology.server_count());
     readiness.detail += DescribeLackOfSpace(cluster);
@@ -177,14 +181,15 @@ Status FinishStart(const UpOptions& options, const LocalCluster& cluster, Superv
   return OkStatus();
 }
 
-StatusOr<std::string> ExportOldLayout(const UpOptions& options, const LocalCluster& cluster,
+StatusOr<std::string> ExportOldLayout(const UpOptions& options, LocalCluster& cluster,
                                       const std::filesystem::path& directory,
                                       const FileDescriptor& ready_pipe) {
   PrintLine("Resizing: recovering the old layout, without serving clients");
   RETURN_IF_ERROR(CheckAcceptedId(cluster, options.cluster.accepted_cluster_id));
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(FinishStart(options, cluster, supervisor, ready_pipe));
-  ASSIGN_OR_RETURN(const std::vector<Endpoint> gateways, ListGatewayEndpoints(cluster));
+  ASSIGN_OR_RETURN(const std::vector<Endpoint> gateways,
+                   ListGatewayEndpoints(cluster.paths, cluster.config));
   RETURN_IF_ERROR(CheckNoFinalPause(
       gateways, "to resize it, start it with its old layout and run `neurocut training resume`"));
   RETURN_IF_ERROR(CheckNoManualSnapshots(
@@ -197,13 +202,13 @@ StatusOr<std::string> ExportOldLayout(const UpOptions& options, const LocalClust
 
 // If `ready_pipe` is open, detaches once the cluster is ready, says so on the pipe and closes it.
 Status Supervise(UpOptions options, FileDescriptor& ready_pipe) {
-  const auto export_cluster = [&](const LocalCluster& old_cluster,
+  const auto export_cluster = [&](LocalCluster& old_cluster,
                                   const std::filesystem::path& directory) {
     StatusOr<std::string> id = ExportOldLayout(options, old_cluster, directory, ready_pipe);
     options.cluster.accepted_cluster_id.clear();  // The old layout has accepted the loss.
     return id;
   };
-  ASSIGN_OR_RETURN(const LocalCluster cluster, OpenLocalCluster(options.cluster, export_cluster));
+  ASSIGN_OR_RETURN(LocalCluster cluster, OpenLocalCluster(options.cluster, export_cluster));
   const cluster::ClusterConfig& config = cluster.config;
   PrintLine(fmt::format(
       "{} the cluster in {}: servers {} (partitions {} x replicas {}), "

@@ -16,6 +16,7 @@
 #include "roles/origin_file.h"
 #include "roles/wait_until.h"
 #include "tools/launcher/log_files.h"
+#include "tools/launcher/online_resize.h"
 
 namespace neurocut::tools {
 namespace {
@@ -48,11 +49,10 @@ sigset_t GetHandledSignals() {
 
 }  // namespace
 
-Supervisor::Supervisor(const LocalCluster& cluster, std::vector<std::string> node_arguments)
+Supervisor::Supervisor(LocalCluster& cluster, std::vector<std::string> node_arguments)
     : cluster_(cluster),
       node_arguments_(std::move(node_arguments)),
-      executable_(std::filesystem::read_symlink("/proc/self/exe")),
-      children_(cluster.config.nodes.size()) {
+      executable_(std::filesystem::read_symlink("/proc/self/exe")) {
   std::signal(SIGCHLD, SIG_DFL);
   std::signal(SIGPIPE, SIG_IGN);
   const sigset_t signals = GetHandledSignals();
@@ -62,7 +62,7 @@ Supervisor::Supervisor(const LocalCluster& cluster, std::vector<std::string> nod
 
 // Nodes lose nothing in a crash, so there is no separate orderly shutdown to wait for.
 Supervisor::~Supervisor() {
-  for (const Child& child : children_) {
+  for (const auto& [name, child] : children_) {
     if (child.pid == 0) continue;
     kill(child.pid, SIGKILL);
     kill(-child.pid, SIGKILL);
@@ -81,7 +81,12 @@ Supervisor::~Supervisor() {
 }
 
 bool Supervisor::RunOnce() {
+  const Status follow_status = FollowConfiguration(cluster_);
+  if (std::exchange(follow_status_, follow_status) != follow_status && !follow_status.ok()) {
+    spdlog::warn("{}", GetMessage(follow_status));
+  }
   ReapChildren();
+  RetireRemovedNodes();
   StartDueNodes();
   const bool is_maintenance_due = BootClock::now() >= next_maintenance_time_;
   if (is_node_list_stale_) {
@@ -92,7 +97,7 @@ bool Supervisor::RunOnce() {
   if (is_maintenance_due) {
     next_maintenance_time_ = BootClock::now() + 1s;
     RotateLogFile(cluster_.paths.GetLogFile(std::string(kSupervisorLogName)), kMaxLogFileBytes);
-    for (const cluster::NodeConfig& node : cluster_.config.nodes) {
+    for (const cluster::NodeConfig& node : cluster_.config.ListPresentNodes()) {
       RotateLogFile(cluster_.paths.GetLogFile(node.name), kMaxLogFileBytes);
     }
   }
@@ -103,15 +108,36 @@ bool Supervisor::RunOnce() {
 }
 
 bool Supervisor::IsFailing(NodeId node) const {
-  return children_[node.value()].failure_count >= kFailingCount;
+  const auto child = children_.find(cluster_.config.nodes[node.value()].name);
+  return child != children_.end() && child->second.failure_count >= kFailingCount;
+}
+
+bool Supervisor::ShouldRun(const std::string& name) const {
+  const cluster::NodeConfig& node = cluster_.config.nodes[cluster_.config.FindNode(name)->value()];
+  return node.role == runtime::Role::kGateway ? node.state < runtime::NodeState::kDraining
+                                              : node.is_present();
+}
+
+// A node is removed only after others have its copies, so its data is no longer needed.
+void Supervisor::RetireRemovedNodes() {
+  for (const cluster::NodeConfig& node : cluster_.config.nodes) {
+    if (node.is_present() || cluster_.config.HasName(node.name)) continue;
+    if (const auto child = children_.find(node.name);
+        child != children_.end() && child->second.pid != 0) {
+      kill(child->second.pid, SIGKILL);
+    } else if (!is_node_list_stale_) {
+      std::error_code ignored;
+      std::filesystem::remove_all(cluster_.paths.GetNodeDirectory(node.name), ignored);
+    }
+  }
 }
 
 StatusOr<pid_t> Supervisor::SpawnNode(const cluster::NodeConfig& node) const {
   // The gateways parse the rows of all servers, which takes up to a tenth of the cores.
-  const size_t share_count =
-      node.role == runtime::Role::kGateway
-          ? std::min(children_.size(), 10 * cluster_.config.ListUrls().size())
-          : children_.size();
+  const size_t node_count = std::ranges::distance(cluster_.config.ListPresentNodes());
+  const size_t share_count = node.role == runtime::Role::kGateway
+                                 ? std::min(node_count, 10 * cluster_.config.ListUrls().size())
+                                 : node_count;
   const size_t core_count = CountAvailableCores();
   size_t thread_count = cluster::ChooseThreadCount(cluster_.config, node, core_count / share_count);
   if (node.role == runtime::Role::kServer) {
@@ -139,14 +165,14 @@ StatusOr<pid_t> Supervisor::SpawnNode(const cluster::NodeConfig& node) const {
 
 // In reverse order, so that the controllers elect a coordinator while the servers are starting.
 void Supervisor::StartDueNodes() {
-  for (size_t index = children_.size(); index-- > 0;) {
-    Child& child = children_[index];
+  for (const cluster::NodeConfig& node : cluster_.config.ListPresentNodes() | std::views::reverse) {
+    Child& child = children_[node.name];
     const TimePoint now = BootClock::now();
     if (child.pid != 0 && now - child.start_time > kStableRunDuration) child.failure_count = 0;
-    if (child.pid != 0 || now < child.restart_time) continue;
-    const StatusOr<pid_t> pid = SpawnNode(cluster_.config.nodes[index]);
+    if (child.pid != 0 || now < child.restart_time || !ShouldRun(node.name)) continue;
+    const StatusOr<pid_t> pid = SpawnNode(node);
     if (!pid.ok()) {
-      ScheduleRestart(index, fmt::format("did not start: {}", GetMessage(pid.status())), true);
+      ScheduleRestart(node.name, fmt::format("did not start: {}", GetMessage(pid.status())), true);
       continue;
     }
     child.pid = *pid;
@@ -158,30 +184,32 @@ void Supervisor::StartDueNodes() {
 void Supervisor::ReapChildren() {
   int status = 0;
   for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
-    const auto child = std::ranges::find(children_, pid, &Child::pid);
+    const auto child =
+        std::ranges::find(children_, pid, [](const auto& entry) { return entry.second.pid; });
     if (child == children_.end()) continue;  // An orphaned etcd member.
-    child->pid = 0;
+    child->second.pid = 0;
     is_node_list_stale_ = true;
-    const size_t index = child - children_.begin();
+    const std::string& name = child->first;
+    if (!ShouldRun(name)) continue;
     if (WIFEXITED(status)) {
-      ScheduleRestart(index, fmt::format("exited with status {}", WEXITSTATUS(status)),
+      ScheduleRestart(name, fmt::format("exited with status {}", WEXITSTATUS(status)),
                       WEXITSTATUS(status) != 0);
     } else {
       const int number = WTERMSIG(status);
-      ScheduleRestart(index, fmt::format("ended on signal {} ({})", number, strsignal(number)),
+      ScheduleRestart(name, fmt::format("ended on signal {} ({})", number, strsignal(number)),
                       number != SIGKILL && number != SIGTERM);
     }
   }
 }
 
-void Supervisor::ScheduleRestart(size_t index, const std::string& cause, bool is_failure) {
-  Child& child = children_[index];
+void Supervisor::ScheduleRestart(const std::string& name, const std::string& cause,
+                                 bool is_failure) {
+  Child& child = children_[name];
   if (is_failure) ++child.failure_count;
   const Duration backoff = kMinRestartDelay * (1 << std::min(child.failure_count, 10U));
   // A node that was killed from outside restarts at once, and so stays in nodes.json.
   const Duration delay = is_failure ? std::min(kMaxRestartDelay, backoff) : 0s;
   child.restart_time = BootClock::now() + delay;
-  const std::string& name = cluster_.config.nodes[index].name;
   if (is_failure && child.failure_count == kFailingCount) {
     const std::filesystem::path log_path = cluster_.paths.GetLogFile(name);
     spdlog::error("{} keeps failing: it {}. {} ends with:{}", name, cause, log_path.string(),
@@ -193,13 +221,13 @@ void Supervisor::ScheduleRestart(size_t index, const std::string& cause, bool is
 
 Status Supervisor::WriteNodeList() const {
   auto list = nlohmann::ordered_json::array();
-  for (size_t index = 0; index < children_.size(); ++index) {
-    const cluster::NodeConfig& node = cluster_.config.nodes[index];
+  for (const cluster::NodeConfig& node : cluster_.config.ListPresentNodes()) {
+    const pid_t pid = children_.at(node.name).pid;
     // A node that awaits its restart is left out, so that no entry has a stale process id.
-    if (children_[index].pid == 0) continue;
+    if (pid == 0) continue;
     list.push_back({{"name", node.name},
                     {"role", runtime::GetRoleName(node.role)},
-                    {"pid", children_[index].pid},
+                    {"pid", pid},
                     {"data_dir", cluster_.paths.GetNodeDirectory(node.name).string()}});
     if (node.role == runtime::Role::kGateway) list.back()["url"] = cluster_.config.GetUrl(node);
   }

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,13 +16,14 @@ namespace neurocut::tools {
 inline constexpr std::string_view kSupervisorLogName = "supervisor";
 
 // Runs each node of a local cluster as a child process, restarts it when it ends, and keeps
-// nodes.json current. The kernel kills the children if the constructing thread ends, and the
-// destructor kills and reaps them. A process may have one Supervisor, on its main thread: it takes
-// over SIGCHLD, SIGTERM, SIGINT and SIGHUP, and reaps every descendant.
+// nodes.json current. It follows the changes of the configuration. The kernel kills the children if
+// the constructing thread ends, and the destructor kills and reaps them. A process may have one
+// Supervisor, on its main thread: it takes over SIGCHLD, SIGTERM, SIGINT and SIGHUP, and reaps
+// every descendant.
 class Supervisor {
  public:
   // `cluster` must outlive this object. `node_arguments` are appended to each node's command line.
-  Supervisor(const LocalCluster& cluster, std::vector<std::string> node_arguments);
+  Supervisor(LocalCluster& cluster, std::vector<std::string> node_arguments);
   ~Supervisor();
 
   // Does the work that is due, and waits up to 100 ms. Returns false once a signal asks to stop.
@@ -41,15 +43,19 @@ class Supervisor {
   };
 
   StatusOr<pid_t> SpawnNode(const cluster::NodeConfig& node) const;
+  void RetireRemovedNodes();
+  // False for a removed node and a drained gateway.
+  bool ShouldRun(const std::string& name) const;
   void StartDueNodes();
   void ReapChildren();
-  void ScheduleRestart(size_t index, const std::string& cause, bool is_failure);
+  void ScheduleRestart(const std::string& name, const std::string& cause, bool is_failure);
   Status WriteNodeList() const;
 
-  const LocalCluster& cluster_;
+  LocalCluster& cluster_;
   std::vector<std::string> node_arguments_;
   std::string executable_;
-  std::vector<Child> children_;  // Indexed by NodeId.
+  std::map<std::string, Child> children_;  // By node name, which a moved server keeps.
+  Status follow_status_;                   // Of the last FollowConfiguration.
   bool is_node_list_stale_ = true;
   TimePoint next_maintenance_time_ = kDistantPast;
 };

@@ -40,7 +40,8 @@ class BaseCluster:
         return tomllib.loads(self.cluster_file.read_text())
 
     def list_node_configs(self, role=None):
-        return [node for node in self.read_config()["nodes"] if role in (None, node["role"])]
+        nodes = [node for node in self.read_config()["nodes"] if node.get("state") != "removed"]
+        return [node for node in nodes if role in (None, node["role"])]
 
     def get_gateway(self, index=0, right="admin"):
         url = self.list_urls()[index]

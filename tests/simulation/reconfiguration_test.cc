@@ -1,0 +1,140 @@
+#include <gmock/gmock.h>
+
+#include "tests/simulation/node_changes.h"
+#include "tests/simulation/random_run.h"
+#include "tests/simulation/scenario.h"
+
+namespace neurocut::simulation {
+namespace {
+
+using runtime::NodeState;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Duration kRepairDelay = 5s;
+
+void RunChangeScenario(ClusterOptions options,
+                       absl::FunctionRef<void(Simulation&, AdminClient&, NodeChanges&)> scenario) {
+  options.max_added_node_count = 32;
+  RunScenario(options, [&](Simulation& run) {
+    AdminClient admin(run);
+    NodeChanges changes(run, admin);
+    scenario(run, admin, changes);
+  });
+}
+
+wire::AdminRequest MakeRemoval(const Simulation& run, const std::vector<NodeId>& nodes) {
+  wire::ConfigurationChange change;
+  for (const NodeId node : nodes) change.add_removed_names(run.cluster.topology().GetName(node));
+  return MakeChangeRequest(change);
+}
+
+std::vector<uint32_t> CountRunningServers(const Simulation& run) {
+  const runtime::Topology& topology = run.cluster.topology();
+  std::vector<uint32_t> counts(topology.partition_count);
+  for (const NodeId server : topology.servers()) {
+    if (topology.IsActive(server) && run.cluster.IsUp(server)) {
+      ++counts[topology.GetPartition(server).value()];
+    }
+  }
+  return counts;
+}
+
+void ExpectUndisturbedService(Simulation& run) {
+  EXPECT_EQ(run.clients.TakeCounters().refused_score_count, 0);
+  EXPECT_LT(run.history.TakeMaxCommitGap(), 1s);
+}
+
+TEST(ReconfigurationTest, GrowsAndReplacesEveryFirstServerWithoutRefusalsOrLostSnapshots) {
+  RunChangeScenario({.partition_count = 3, .zone_count = 3}, [](Simulation& run, AdminClient& admin,
+                                                                NodeChanges& changes) {
+    const uint64_t snapshot =
+        admin.Commit(MakeAdminRequest(wire::AdminRequest::CREATE_SNAPSHOT)).snapshot_version();
+    const std::vector<NodeId> first_servers = run.cluster.topology().servers();
+    admin.Commit(MakeChangeRequest(changes.MakeAddition(18)));
+    changes.ExpectCompletion();
+    EXPECT_THAT(CountRunningServers(run), ElementsAre(9, 9, 9));
+    ExpectUndisturbedService(run);
+
+    admin.Commit(MakeRemoval(run, first_servers));
+    changes.ExpectCompletion();
+    EXPECT_THAT(CountRunningServers(run), ElementsAre(6, 6, 6));
+    ExpectUndisturbedService(run);
+
+    run.LoseAllPower(100ms);
+    admin.Commit(MakeAdminRequest(wire::AdminRequest::ROLLBACK, snapshot));
+    EXPECT_EQ(run.cluster.topology().server_count(), 18);
+  });
+}
+
+TEST(ReconfigurationTest, ReplacesEveryGateway) {
+  RunChangeScenario({}, [](Simulation& run, AdminClient& admin, NodeChanges& changes) {
+    const std::vector<NodeId> first_gateways = run.cluster.topology().gateways;
+    EXPECT_THAT(GetMessage(admin.Call(MakeRemoval(run, first_gateways)).status()),
+                HasSubstr("no active gateway"));
+    admin.Commit(MakeChangeRequest(changes.MakeAddition(0, 1)));
+    changes.ExpectCompletion();
+    admin.Commit(MakeRemoval(run, first_gateways));
+    changes.ExpectCompletion();
+    EXPECT_EQ(run.cluster.topology().gateway_count, 1);
+  });
+}
+
+TEST(ReconfigurationTest, RemovalWaitsWhileItsGroupHasLostAnotherServer) {
+  RunChangeScenario({.partition_count = 1},
+                    [](Simulation& run, AdminClient& admin, NodeChanges& changes) {
+                      admin.Commit(MakeRemoval(run, {NodeId(0)}));
+                      run.cluster.Kill(NodeId(1), Crash::kPower, 10s);
+                      run.scheduler.RunFor(9s);
+                      EXPECT_EQ(run.cluster.topology().GetState(NodeId(0)), NodeState::kLeaving);
+                      changes.ExpectCompletion();
+                      EXPECT_EQ(run.cluster.topology().server_count(), 2);
+                    });
+}
+
+TEST(RepairTest, GroupRegainsReplicasAndItsLostServersMayReturn) {
+  RunChangeScenario({.partition_count = 3, .replica_count = 4, .repair_delay = kRepairDelay},
+                    [](Simulation& run, AdminClient&, NodeChanges& changes) {
+                      std::vector<NodeId> lost =
+                          run.cluster.topology().ListGroupMembers(PartitionId(1));
+                      lost.pop_back();
+                      for (const NodeId server : lost) run.cluster.Kill(server, Crash::kPower, 1h);
+                      run.scheduler.RunFor(kRepairDelay - 1s);
+                      EXPECT_EQ(run.cluster.topology().configuration_number, 0);
+                      run.scheduler.RunFor(20s);
+                      EXPECT_THAT(CountRunningServers(run), ElementsAre(3, 3, 3));
+
+                      for (const NodeId server : lost) run.cluster.Start(server);
+                      run.scheduler.RunFor(10s);
+                      EXPECT_THAT(CountRunningServers(run), ElementsAre(3, 6, 3));
+                      EXPECT_EQ(changes.move_count(), 2);
+                    });
+}
+
+TEST(RepairTest, ZoneThatIsCutOffStartsNoRepair) {
+  // The zone has half of partition 0, and the larger group could spare servers for it.
+  RunChangeScenario({.zone_count = 6, .repair_delay = kRepairDelay, .replica_counts = {4, 9}},
+                    [](Simulation& run, AdminClient&, NodeChanges&) {
+                      std::vector<NodeId> others = run.cluster.ListNodes();
+                      const std::vector<NodeId> zone = {NodeId(0), NodeId(6), NodeId(12)};
+                      std::erase_if(others,
+                                    [&](NodeId id) { return std::ranges::count(zone, id); });
+                      run.cluster.network().AddCut(zone, others, CutKind::kDrop, 20s);
+                      run.cluster.network().AddCut(others, zone, CutKind::kDrop, 20s);
+                      run.scheduler.RunFor(30s);
+                      EXPECT_EQ(run.cluster.topology().configuration_number, 0);
+                    });
+}
+
+class RandomNodeChangesTest : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomNodeChangesTest, testing::Range<uint64_t>(1, 41, 5));
+
+TEST_P(RandomNodeChangesTest, FixedSeedsKeepThePromises) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + 5; ++seed) {
+    EXPECT_EQ(RunSeed(seed, {.has_admin_actions = true, .has_node_changes = true}).failure, "")
+        << "simulate --admin --node-changes --trace --seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
