@@ -1,6 +1,7 @@
 #include "engine/partition.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "engine/range_digests.h"
@@ -196,17 +197,40 @@ void Partition::FinishCut() {
   }
 }
 
-StateChunk Partition::ReadStateChunk(Version version, ChunkScope scope, uint64_t cursor) const {
-  return EncodeStateChunk(OpenVersion(version), dirty_cells_, scope, cursor);
+StateChunk Partition::ReadStateChunk(Version version, ChunkScope scope, uint64_t cursor,
+                                     const ChunkOptions& options) const {
+  return EncodeStateChunk(OpenVersion(version), dirty_cells_, scope, cursor, options);
 }
 
 Status Partition::RestoreStateChunk(std::string_view bytes) {
-  ASSIGN_OR_RETURN(const std::vector<Change> changes, DecodeStateChunk(bytes));
-  RETURN_IF_ERROR(store_.ValidateChanges(changes));
+  ThreadPool calling_thread(1);
+  return RestoreStateChunks(std::array{std::string(bytes)}, calling_thread);
+}
+
+Status Partition::RestoreStateChunks(std::span<const std::string> chunks, ThreadPool& threads) {
+  std::vector<std::vector<Change>> changes(chunks.size());
+  RETURN_IF_ERROR(RunFallibleTasks(threads, chunks.size(), [&](size_t index, size_t) -> Status {
+    ASSIGN_OR_RETURN(changes[index], DecodeStateChunk(chunks[index]));
+    return store_.ValidateChanges(changes[index]);
+  }));
   DiscardPreparedVersion();
-  store_.SetValues(changes);
-  dirty_cells_.MarkCells(changes);
-  bias_bounds_.RecordChanges(changes, store_);
+  // Chunks may overlap, so each task takes whole blocks of cells through all of them.
+  std::vector<uint64_t> bounds = {store_.cell_count()};
+  for (const std::vector<Change>& part : changes) {
+    if (part.empty()) continue;
+    bounds.push_back(part.front().index - part.front().index % DirtyCells::kCellsPerBlock);
+  }
+  std::ranges::sort(bounds);
+  threads.RunTasks(bounds.size() - 1, [&](size_t index, size_t) {
+    for (const std::vector<Change>& part : changes) {
+      const std::span<const Change> cells(
+          std::ranges::lower_bound(part, bounds[index], {}, &Change::index),
+          std::ranges::lower_bound(part, bounds[index + 1], {}, &Change::index));
+      store_.SetValues(cells);
+      dirty_cells_.MarkCells(cells);
+    }
+  });
+  for (const std::vector<Change>& part : changes) bias_bounds_.RecordChanges(part, store_);
   is_restoring_ = true;
   FinishCut();
   steps_.clear();

@@ -105,10 +105,13 @@ class Partition {
   // the readable `version`. The first cursor is 0. The partition may change between calls, except
   // by CutIncrement during a kSinceLastCut transfer. The chunks may hold more parameters than
   // `scope` asks for. The chunk is invalid if is_corrupt() afterward.
-  StateChunk ReadStateChunk(Version version, ChunkScope scope, uint64_t cursor) const;
+  StateChunk ReadStateChunk(Version version, ChunkScope scope, uint64_t cursor,
+ const ChunkOptions& options = {}) const;
   // Overwrites parameters; no version is readable until FinishRestore. Fails, changing nothing,
   // on a malformed chunk.
   Status RestoreStateChunk(std::string_view bytes);
+  // The same for each of `chunks`, in parallel. A cell gets its value in the last that has it.
+  Status RestoreStateChunks(std::span<const std::string> chunks, ThreadPool& threads);
   // Declares that the parameters now are those of `version`, the only readable version.
   void FinishRestore(Version version);
 

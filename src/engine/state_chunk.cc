@@ -30,9 +30,9 @@ class DirtyRun {
 
   // Reads from `first_word` until about `max_count` cells are found, and returns the next word.
   size_t FindCells(const DirtyCells& dirty_cells, ChunkScope scope, size_t first_word,
-                   size_t max_count) {
+                   size_t end_word, size_t max_count) {
     first_word_ = first_word;
-    const size_t word_count = std::min(kWordsPerRun, dirty_cells.word_count() - first_word);
+    const size_t word_count = std::min(kWordsPerRun, end_word - first_word);
     words_.resize(word_count);
     cells_.resize(max_count + DirtyCells::kCellsPerWord);
     Change* const cells = cells_.data();
@@ -141,15 +141,21 @@ void DirtyCells::ApplyMissedCuts(size_t block) {
 }
 
 StateChunk EncodeStateChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
-                            ChunkScope scope, uint64_t cursor) {
+                            ChunkScope scope, uint64_t cursor, const ChunkOptions& options) {
   StateChunk chunk;
   AppendValue(chunk.bytes, kStateChunkFormatVersion);
   DirtyRun run;
   ParameterIndex next_index = 0;
-  for (uint64_t work = 0; cursor < dirty_cells.word_count() && work < kChunkWork;) {
-    cursor = run.FindCells(dirty_cells, scope, cursor, (kChunkWork - work) / kCellWork + 1);
+  const uint64_t end_cursor = std::min<uint64_t>(options.end_cursor, dirty_cells.word_count());
+  for (uint64_t work = 0; cursor < end_cursor && work < kChunkWork;) {
+    const bool is_image = cursor >= options.image_begin && cursor < options.image_end;
+    uint64_t scope_end = is_image ? options.image_end : end_cursor;
+    if (cursor < options.image_begin) scope_end = options.image_begin;
+    cursor = run.FindCells(dirty_cells, is_image ? ChunkScope::kSinceLoad : scope, cursor,
+                           std::min(scope_end, end_cursor), (kChunkWork - work) / kCellWork + 1);
     work += kWordsPerRun * kWordWork + run.ReadValues(reader);
     next_index = AppendCells(chunk.bytes, run.cells(), next_index);
+    chunk.cell_count += run.cells().size();
   }
   chunk.next_cursor = cursor;
   chunk.is_last = cursor >= dirty_cells.word_count();
@@ -162,16 +168,19 @@ StatusOr<std::vector<Change>> DecodeStateChunk(std::string_view bytes) {
     return MakeError(StatusCode::kDataLoss, "state chunk has format version {}; expected {}",
                      format, kStateChunkFormatVersion);
   }
-  std::vector<Change> changes;
-  for (ParameterIndex next_index = 0; !reader.empty(); next_index = changes.back().index + 1) {
+  // A cell takes at least one byte besides its value.
+  std::vector<Change> changes(bytes.size() / (1 + sizeof(float)));
+  size_t count = 0;
+  for (ParameterIndex next_index = 0; !reader.empty(); ++next_index) {
     const uint64_t gap = reader.ReadVarint();
     const auto value = reader.ReadValue<float>();
     if (!reader.ok() || gap >= std::numeric_limits<ParameterIndex>::max() - next_index) {
-      return MakeError(StatusCode::kDataLoss, "cell {} of a state chunk is malformed",
-                       changes.size());
+      return MakeError(StatusCode::kDataLoss, "cell {} of a state chunk is malformed", count);
     }
-    changes.push_back({static_cast<ParameterIndex>(next_index + gap), value});
+    next_index += gap;
+    changes[count++] = {next_index, value};
   }
+  changes.resize(count);
   return changes;
 }
 

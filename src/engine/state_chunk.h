@@ -28,8 +28,17 @@ enum class ChunkScope {
   kSinceLastCut,  // Every parameter that changed between the last two calls of CutIncrement.
 };
 
+// All three are cursors, which are word indices of DirtyCells.
+struct ChunkOptions {
+  uint64_t end_cursor = UINT64_MAX;  // The chunk ends there at the latest.
+  // These words are read with ChunkScope::kSinceLoad.
+  uint64_t image_begin = 0;
+  uint64_t image_end = 0;
+};
+
 struct StateChunk {
   std::string bytes;
+  uint64_t cell_count = 0;
   uint64_t next_cursor = 0;
   bool is_last = false;
 };
@@ -70,9 +79,9 @@ class DirtyCells {
   uint64_t cut_count_ = 0;
 };
 
-// See Partition::ReadStateChunk. A cursor is a word index of `dirty_cells`.
+// See Partition::ReadStateChunk.
 StateChunk EncodeStateChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
-                            ChunkScope scope, uint64_t cursor);
+                            ChunkScope scope, uint64_t cursor, const ChunkOptions& options = {});
 
 // Fails with kDataLoss if `bytes` is malformed. The caller validates the indices and values.
 StatusOr<std::vector<Change>> DecodeStateChunk(std::string_view bytes);

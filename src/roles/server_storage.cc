@@ -41,7 +41,7 @@ void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
                  : state_source_.HandleStateTransferRequest(sender, request);
     }
     case wire::Envelope::kStateTransferReply:
-      synchronizer_.HandleStateTransferReply(message.state_transfer_reply());
+      synchronizer_.HandleStateTransferReply(*message.mutable_state_transfer_reply());
       snapshot_copier_.HandleStateTransferReply(*message.mutable_state_transfer_reply());
       return rollback_.HandleStateTransferReply(*message.mutable_state_transfer_reply());
     case wire::Envelope::kScrubRequest:
@@ -88,8 +88,8 @@ void ServerStorage::DiscardReplica() {
   synchronizer_.LoadInitialNetwork();
 }
 
-// A server that has been absent resumes from its newest checkpoint, and a writer then extends that
-// chain. A disk that may be full needs the space more.
+// A server that has been absent resumes from its newest checkpoint, which becomes the parent of its
+// next file. A disk that may be full needs the space more.
 std::optional<Version> ServerStorage::FindResumeVersion(
     const wire::DesiredState& desired_state) const {
   if (checkpoint_store_.has_disk_error() ||

@@ -5,14 +5,16 @@
 #include <set>
 
 #include "base/random.h"
+#include "storage/image_coverage.h"
 
 namespace neurocut::state {
 namespace {
 
 constexpr Duration kScrubInterval = 1s;
 constexpr Duration kReadRetryInterval = 5s;
-// A cursor is a file's index in the chain, followed by this many bits of file offset.
+// A cursor is a file's index in its checkpoint, followed by this many bits of file offset.
 constexpr int kOffsetBits = 48;
+constexpr uint32_t kMaxReplyBytes = 8 << 20;
 
 }  // namespace
 
@@ -43,29 +45,30 @@ CheckpointStore::Key CheckpointStore::GetKey(const wire::CheckpointHeader& heade
   return {PartitionId(header.partition()), Version(header.state().version())};
 }
 
-std::vector<const CheckpointStore::File*> CheckpointStore::FindChain(
+std::vector<const CheckpointStore::File*> CheckpointStore::FindFiles(
     PartitionId partition, const wire::StateId& state) const {
-  std::vector<const File*> chain;
-  for (const wire::StateId* next = &state;; next = &chain.back()->header.parent()) {
+  std::vector<const File*> files;
+  storage::ImageCoverage coverage;
+  for (const wire::StateId* next = &state;; next = &files.back()->header.parent()) {
     const auto file = files_.find({partition, Version(next->version())});
     if (file == files_.end() || !file->second.is_offered() ||
         file->second.header.state() != *next) {
       return {};
     }
-    chain.push_back(&file->second);
-    if (!file->second.header.has_parent()) break;
+    files.push_back(&file->second);
+    if (coverage.AddFile(file->second.header)) break;
   }
-  std::ranges::reverse(chain);
-  return chain;
+  std::ranges::reverse(files);
+  return files;
 }
 
 bool CheckpointStore::Holds(PartitionId partition, const wire::StateId& state) const {
-  return !FindChain(partition, state).empty();
+  return !FindFiles(partition, state).empty();
 }
 
 bool CheckpointStore::HoldsScrubbed(PartitionId partition, const wire::StateId& state) const {
-  const std::vector<const File*> chain = FindChain(partition, state);
-  return !chain.empty() && markers_.IsScrubbed(chain.back()->header);
+  const std::vector<const File*> files = FindFiles(partition, state);
+  return !files.empty() && markers_.IsScrubbed(files.back()->header);
 }
 
 void CheckpointStore::MarkScrubbed(uint64_t stream_id) {
@@ -81,9 +84,9 @@ bool CheckpointStore::HasPendingWrite(PartitionId partition, Version version) co
 
 std::optional<uint64_t> CheckpointStore::FindStreamId(PartitionId partition,
                                                       const wire::StateId& state) const {
-  const std::vector<const File*> chain = FindChain(partition, state);
-  if (chain.empty()) return std::nullopt;
-  return chain.back()->header.stream_id();
+  const std::vector<const File*> files = FindFiles(partition, state);
+  if (files.empty()) return std::nullopt;
+  return files.back()->header.stream_id();
 }
 
 Version CheckpointStore::GetNewestVersion(PartitionId partition) const {
@@ -101,13 +104,11 @@ std::optional<wire::StateId> CheckpointStore::FindNewestState(PartitionId partit
   return std::nullopt;
 }
 
-CheckpointStore::ChainSize CheckpointStore::MeasureChain(PartitionId partition,
+const wire::CheckpointHeader& CheckpointStore::GetHeader(PartitionId partition,
                                                          const wire::StateId& state) const {
-  const std::vector<const File*> chain = FindChain(partition, state);
-  NEUROCUT_CHECK(!chain.empty());
-  ChainSize size{chain.front()->byte_count, 0, static_cast<uint32_t>(chain.size() - 1)};
-  for (const File* file : chain | std::views::drop(1)) size.increment_bytes += file->byte_count;
-  return size;
+  const wire::CheckpointHeader& header = files_.at({partition, Version(state.version())}).header;
+  NEUROCUT_CHECK(header.state() == state);
+  return header;
 }
 
 bool CheckpointStore::IsNeeded(Version version) const {
@@ -118,15 +119,15 @@ void CheckpointStore::ListCheckpoints(
     google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const {
   for (const auto& [key, file] : files_) {
     if (!IsNeeded(key.second)) continue;
-    const std::vector<const File*> chain = FindChain(key.first, file.header.state());
-    if (chain.empty()) continue;
+    const std::vector<const File*> files = FindFiles(key.first, file.header.state());
+    if (files.empty()) continue;
     wire::HeldCheckpoint& checkpoint = *output.Add();
     checkpoint.set_partition(file.header.partition());
     *checkpoint.mutable_state() = file.header.state();
     checkpoint.set_stream_id(file.header.stream_id());
     checkpoint.set_is_unscrubbed(!markers_.IsScrubbed(file.header));
-    for (const File* link : chain) {
-      checkpoint.set_byte_count(checkpoint.byte_count() + link->byte_count);
+    for (const File* part : files) {
+      checkpoint.set_byte_count(checkpoint.byte_count() + part->byte_count);
     }
   }
 }
@@ -192,28 +193,29 @@ void CheckpointStore::Acknowledge(NodeId writer, uint64_t stream_id, bool is_fai
 
 void CheckpointStore::HandleStateTransferRequest(NodeId reader,
                                                  const wire::StateTransferRequest& request) {
-  const auto chain = FindChain(PartitionId(request.partition()), request.state());
+  const auto files = FindFiles(PartitionId(request.partition()), request.state());
   uint64_t chain_id = 0;
-  for (const File* file : chain) chain_id = CombineHashes(chain_id, file->header.stream_id());
+  for (const File* file : files) chain_id = CombineHashes(chain_id, file->header.stream_id());
   const bool is_replaced = request.has_chain_id() && request.chain_id() != chain_id;
   if (!request.damage_report().empty()) {
-    if (chain.empty() || is_replaced) return;
-    files_.at(GetKey(chain.back()->header)).is_withdrawn = true;
+    if (files.empty() || is_replaced) return;
+    files_.at(GetKey(files.back()->header)).is_withdrawn = true;
     return ReportDamage(absl::DataLossError(request.damage_report()));
   }
   wire::Envelope message;
   message.mutable_state_transfer_reply()->set_transfer_id(request.transfer_id());
   const uint64_t file_index = request.cursor() >> kOffsetBits;
-  if (file_index >= chain.size() || is_replaced) return environment_.Send(reader, message);
+  if (file_index >= files.size() || is_replaced) return environment_.Send(reader, message);
   message.mutable_state_transfer_reply()->set_chain_id(chain_id);
-  const wire::CheckpointHeader& header = chain[file_index]->header;
+  const wire::CheckpointHeader& header = files[file_index]->header;
   const uint64_t offset = request.cursor() - (file_index << kOffsetBits);
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskRead,
-      [&directory = directory_, header, offset] {
-        return storage::ReadCheckpointChunk(directory, header, offset);
+      [&directory = directory_, header, offset,
+       min_bytes = std::min(request.min_reply_bytes(), kMaxReplyBytes)] {
+        return storage::ReadCheckpointChunk(directory, header, offset, min_bytes);
       },
-      [this, reader, message = std::move(message), header, offset, newest = chain.back()->header,
+      [this, reader, message = std::move(message), header, offset, newest = files.back()->header,
        file_index](StatusOr<storage::CheckpointChunk> chunk) mutable {
         wire::StateTransferReply& reply = *message.mutable_state_transfer_reply();
         if (chunk.ok()) {
@@ -222,6 +224,7 @@ void CheckpointStore::HandleStateTransferRequest(NodeId reader,
           reply.set_digest(newest.digest());
           reply.set_is_unscrubbed(!markers_.IsScrubbed(newest));
           reply.set_chunk(std::move(chunk->bytes));
+ for (std::string& bytes : chunk->later_chunks) reply.add_later_chunks(std::move(bytes));
           reply.set_next_cursor((file_index + (ends_file ? 1 : 0)) << kOffsetBits |
                                 chunk->next_offset);
           reply.set_is_last(ends_file && GetKey(header) == GetKey(newest));
@@ -256,7 +259,7 @@ void CheckpointStore::RetryFailedRead(File& file) {
         ASSIGN_OR_RETURN(const auto header, storage::ReadCheckpointHeader(directory, name));
         File result{file.is_header_partial ? header.first : file.header};
         RETURN_IF_ERROR(
-            storage::ReadCheckpointChunk(directory, result.header, *file.failed_offset).status());
+            storage::ReadCheckpointChunk(directory, result.header, *file.failed_offset, kMaxReplyBytes).status());
         ASSIGN_OR_RETURN(result.byte_count, directory.GetFileSize(name));
         return result;
       },
@@ -367,7 +370,8 @@ void CheckpointStore::RemoveSurplusCopy(PartitionId partition, const wire::State
   report_change_();
 }
 
-void CheckpointStore::AddAncestors(Key key, std::set<Key>& keys) const {
+void CheckpointStore::AddNeededFiles(Key key, std::set<Key>& keys) const {
+  storage::ImageCoverage coverage;
   for (auto file = files_.find(key); file != files_.end(); file = files_.find(key)) {
     keys.insert(key);
     if (file->second.is_header_partial) {
@@ -375,7 +379,7 @@ void CheckpointStore::AddAncestors(Key key, std::set<Key>& keys) const {
         keys.insert(older->first);
       }
     }
-    if (!file->second.header.has_parent()) return;
+    if (coverage.AddFile(file->second.header)) return;
     key.second = Version(file->second.header.parent().version());
   }
 }
@@ -383,17 +387,17 @@ void CheckpointStore::AddAncestors(Key key, std::set<Key>& keys) const {
 void CheckpointStore::RemoveUnneededFiles() {
   std::set<Key> needed;
   if (resume_version_) {
-    AddAncestors({environment_.topology().GetPartition(environment_.self()), *resume_version_},
+    AddNeededFiles({environment_.topology().GetPartition(environment_.self()), *resume_version_},
                  needed);
   }
   for (const auto& [key, file] : files_) {
-    if (IsNeeded(key.second)) AddAncestors(key, needed);
+    if (IsNeeded(key.second)) AddNeededFiles(key, needed);
   }
   for (const auto& [stream_id, stream] : streams_) {
     const wire::CheckpointHeader& header = stream.file->header();
     needed.insert(GetKey(header));
     if (header.has_parent()) {
-      AddAncestors({PartitionId(header.partition()), Version(header.parent().version())}, needed);
+      AddNeededFiles({PartitionId(header.partition()), Version(header.parent().version())}, needed);
     }
   }
   for (auto file = files_.begin(); file != files_.end();) {

@@ -19,12 +19,6 @@ namespace neurocut::state {
 // replica for. A disk error costs only this copy: the server goes on scoring and training.
 class CheckpointStore {
  public:
-  struct ChainSize {
-    uint64_t full_bytes = 0;  // Of the file without a parent.
-    uint64_t increment_bytes = 0;
-    uint32_t increment_count = 0;
-  };
-
   // The reference arguments must outlive this object. `report_change` asks for a status message.
   CheckpointStore(runtime::Environment& environment, runtime::Directory& directory,
                   std::function<void()> report_change);
@@ -32,7 +26,7 @@ class CheckpointStore {
   bool is_scanned() const { return is_scanned_; }
   // Whether the last write failed.
   bool has_disk_error() const { return has_disk_error_; }
-  // Whether the checkpoint and all its ancestors are on the disk.
+  // Whether all files of the checkpoint are on the disk.
   bool Holds(PartitionId partition, const wire::StateId& state) const;
   // Whether it is held, and a scrub has covered the memory that wrote it.
   bool HoldsScrubbed(PartitionId partition, const wire::StateId& state) const;
@@ -45,7 +39,7 @@ class CheckpointStore {
   // The newest checkpoint of `partition` that is held, whether or not it is listed.
   std::optional<wire::StateId> FindNewestState(PartitionId partition) const;
   // Requires that the checkpoint is held.
-  ChainSize MeasureChain(PartitionId partition, const wire::StateId& state) const;
+  const wire::CheckpointHeader& GetHeader(PartitionId partition, const wire::StateId& state) const;
   void ListCheckpoints(google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const;
 
   void HandleWrite(NodeId writer, wire::CheckpointWrite& write);
@@ -90,7 +84,7 @@ class CheckpointStore {
 
   static Key GetKey(const wire::CheckpointHeader& header);
   // The files that make up a checkpoint, oldest first, or nothing if one is missing.
-  std::vector<const File*> FindChain(PartitionId partition, const wire::StateId& state) const;
+  std::vector<const File*> FindFiles(PartitionId partition, const wire::StateId& state) const;
   bool IsListed(const wire::CheckpointHeader& header) const;
   bool IsNeeded(Version version) const;
   void HandlePoll(NodeId writer, uint64_t stream_id);
@@ -100,8 +94,8 @@ class CheckpointStore {
   void HandleReadError(const wire::CheckpointHeader& header, uint64_t offset, const Status& error);
   void ReportDamage(const Status& error);
   void RetryFailedRead(File& file);
-  // Adds the file `key` and every file that may be its ancestor, whether or not they are offered.
-  void AddAncestors(Key key, std::set<Key>& keys) const;
+  // Adds the file `key` and every file that its checkpoint may need, whether or not they are offered.
+  void AddNeededFiles(Key key, std::set<Key>& keys) const;
   void RemoveUnneededFiles();
   void DiscardStream(uint64_t stream_id);
   void RemoveFile(Key key);

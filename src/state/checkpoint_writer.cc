@@ -14,15 +14,6 @@ constexpr Duration kMinChunkInterval = 2ms;
 constexpr int kChunksPerPacingPeriod = 100;
 constexpr int kWriterStartsPerPacingPeriod = 4;
 constexpr uint32_t kMaxUnansweredPollCount = 4;
-// These bound disk use and restore time. A larger full file gets more increments, one for each
-// kFullBytesPerIncrement, so that the mean write rate does not grow with the age of the model.
-constexpr uint64_t kMinIncrementLimit = 30;
-constexpr uint64_t kMaxIncrementLimit = 360;
-constexpr uint64_t kFullBytesPerIncrement = 2 << 20;
-constexpr uint64_t kMaxIncrementsToFullRatio = 3;
-// Each chain ends at a random share of those limits, so that the writers, which all begin together,
-// write their full files at different checkpoints.
-constexpr uint32_t kMinLimitPercent = 50;
 
 }  // namespace
 
@@ -33,7 +24,7 @@ std::optional<Version> CheckpointWriter::GetHeldVersion() const {
 
 const wire::StateId* CheckpointWriter::ChooseTarget(const wire::DesiredState& desired_state) const {
   uint64_t written_version = own_checkpoint_version_.value();
-  if (chain_) written_version = chain_->state.version();
+  if (last_file_) written_version = last_file_->state.version();
   if (stream_) written_version = stream_->request.state->id.version();
   for (const wire::StateId& snapshot : desired_state.storage().recent_snapshots()) {
     if (snapshot.version() > written_version && replica_.FindCommitted(snapshot)) return &snapshot;
@@ -61,10 +52,10 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
   const wire::StateId& target = *chosen_target;
   const NodeId self = environment_.self();
   if (stream_ && stream_->request.state->id.version() >= target.version()) return;
-  if (chain_ && (target.version() < chain_->state.version() ||
-                 (target == chain_->state &&
+  if (last_file_ && (target.version() < last_file_->state.version() ||
+                 (target == last_file_->state &&
                   environment_.GetTime() <
-                      chain_->end_time + environment_.tuning().GetPropagationTimeout()))) {
+                      last_file_->end_time + environment_.tuning().GetPropagationTimeout()))) {
     return;
   }
   replica_.CommitThrough(CommittedStateId(target));
@@ -106,15 +97,15 @@ void CheckpointWriter::DropCheckpointReplica(NodeId checkpoint_replica) {
 void CheckpointWriter::Reset() {
   request_.reset();
   stream_.reset();
-  chain_.reset();
-  loaded_chain_.reset();
+  last_file_.reset();
+  loaded_file_.reset();
   sent_versions_.clear();
   own_files_.clear();
   own_checkpoint_version_ = Version();
 }
 
 TimePoint CheckpointWriter::Advance() {
-  if (!stream_ && !chain_ && !loaded_chain_) AdoptLoadedChain();
+  if (!stream_ && !last_file_ && !loaded_file_) AdoptLoadedFile();
   if (!stream_ && request_) StartStream();
   if (!stream_) return kDistantFuture;
   const TimePoint now = environment_.GetTime();
@@ -125,6 +116,7 @@ TimePoint CheckpointWriter::Advance() {
     return now;
   }
   if (!replica_.partition().ComputeCutSlice()) return now;
+  if (stream_->image_planner && !stream_->image_planner->ComputeSlice()) return now;
   if (const TimePoint time = GetNextChunkTime(); now < time) return time;
   stream_->send_time = now;
   SendChunk();
@@ -150,53 +142,42 @@ TimePoint CheckpointWriter::GetNextChunkTime() const {
   return std::max(earliest_time, stream_->send_time + interval);
 }
 
-bool CheckpointWriter::IsChainStoredOn(const std::vector<NodeId>& checkpoint_replicas) const {
+bool CheckpointWriter::IsLastFileStoredOn(const std::vector<NodeId>& checkpoint_replicas) const {
   const PartitionId partition = environment_.topology().GetPartition(environment_.self());
-  return chain_ && store_.FindStreamId(partition, chain_->state) == chain_->stream_id &&
-         std::ranges::includes(chain_->checkpoint_replicas, checkpoint_replicas);
+  return last_file_ && store_.FindStreamId(partition, last_file_->state) == last_file_->stream_id &&
+         std::ranges::includes(last_file_->checkpoint_replicas, checkpoint_replicas);
 }
 
 bool CheckpointWriter::HasOwnCheckpoint(const Request& request) const {
   const wire::StateId& state = request.state->id;
-  if (chain_ && chain_->state == state) return IsChainStoredOn(request.checkpoint_replicas);
+  if (last_file_ && last_file_->state == state) return IsLastFileStoredOn(request.checkpoint_replicas);
   return request.state->is_from_local_checkpoint &&
          store_.Holds(environment_.topology().GetPartition(environment_.self()), state);
 }
 
-bool CheckpointWriter::CanExtendChain(const Request& request) const {
-  if (!IsChainStoredOn(request.checkpoint_replicas) ||
-      chain_->state.version() >= request.state->id.version()) {
-    return false;
-  }
-  const CheckpointStore::ChainSize size =
-      store_.MeasureChain(environment_.topology().GetPartition(environment_.self()), chain_->state);
-  const uint64_t increment_limit =
-      std::clamp(size.full_bytes / kFullBytesPerIncrement, kMinIncrementLimit, kMaxIncrementLimit);
-  return size.increment_count < increment_limit * chain_->limit_percent / 100 &&
-         size.increment_bytes <=
-             kMaxIncrementsToFullRatio * size.full_bytes * chain_->limit_percent / 100;
-}
-
-uint32_t CheckpointWriter::DrawLimitPercent() {
-  return 100 - ScaleToRange(environment_.DrawRandomBits(), 101 - kMinLimitPercent);
-}
-
-void CheckpointWriter::AdoptLoadedChain() {
+void CheckpointWriter::AdoptLoadedFile() {
   if (!replica_.is_open() || !replica_.newest()->is_from_local_checkpoint) return;
   const ReplicaState& state = *replica_.newest();
   const NodeId self = environment_.self();
   const auto stream_id = store_.FindStreamId(environment_.topology().GetPartition(self), state.id);
   if (!stream_id) return;
-  loaded_chain_ = {state.id, *stream_id, {self}, DrawLimitPercent()};
+  loaded_file_ = {state.id, *stream_id, {self}};
   replica_.partition().CutIncrement(state.version());
 }
 
 void CheckpointWriter::StartStream() {
-  if (loaded_chain_) chain_ = std::exchange(loaded_chain_, std::nullopt);
-  stream_ = {.id = environment_.DrawRandomBits(),
+  if (loaded_file_) last_file_ = std::exchange(loaded_file_, std::nullopt);
+  stream_.emplace(Stream{.id = environment_.DrawRandomBits(),
              .request = *std::exchange(request_, {}),
-             .start_time = environment_.GetTime()};
-  if (CanExtendChain(stream_->request)) stream_->parent = chain_->state;
+             .start_time = environment_.GetTime()});
+  if (IsLastFileStoredOn(stream_->request.checkpoint_replicas) &&
+      last_file_->state.version() < stream_->request.state->id.version()) {
+    stream_->parent = last_file_->state;
+    const PartitionId partition = environment_.topology().GetPartition(environment_.self());
+    stream_->image_planner.emplace(replica_.partition().dirty_cells(),
+                                   store_.GetHeader(partition, last_file_->state).image(),
+                                   last_file_->increment_cell_count);
+  }
   replica_.partition().CutIncrement(stream_->request.state->version());
 }
 
@@ -211,14 +192,24 @@ void CheckpointWriter::SendChunk() {
     *header.mutable_state() = state.id;
     header.set_digest(state.digest);
     header.set_needs_scrub(true);
-    if (stream_->parent) *header.mutable_parent() = *stream_->parent;
+    if (stream_->parent) {
+      *header.mutable_parent() = *stream_->parent;
+      *header.mutable_image() = stream_->image_planner->image();
+    }
+  }
+  engine::ChunkOptions options;
+  if (stream_->parent) {
+    const wire::ImageRange& image = stream_->image_planner->image();
+    options.image_begin = image.begin() % image.word_count();
+    options.image_end = options.image_begin + image.end() - image.begin();
   }
   engine::StateChunk chunk = replica_.partition().ReadStateChunk(
       state.version(),
       stream_->parent ? engine::ChunkScope::kSinceLastCut : engine::ChunkScope::kSinceLoad,
-      stream_->cursor);
+      stream_->cursor, options);
   if (replica_.partition().is_corrupt()) return;  // The scrubber discards the replica.
   stream_->cursor = chunk.next_cursor;
+  stream_->cell_count += chunk.cell_count;
   stream_->has_sent_last_chunk = chunk.is_last;
   for (const NodeId checkpoint_replica : stream_->request.checkpoint_replicas)
     stream_->awaited_checkpoint_replicas[checkpoint_replica] = 0;
@@ -254,11 +245,15 @@ void CheckpointWriter::EndStream() {
   if (!stream_->request.checkpoint_replicas.empty()) {
     AddOwnFile(stream_->request.state->version(), stream_->id);
   }
-  if (!stream_->parent) chain_ = {.limit_percent = DrawLimitPercent()};
-  chain_->state = stream_->request.state->id;
-  chain_->stream_id = stream_->id;
-  chain_->checkpoint_replicas = std::move(stream_->request.checkpoint_replicas);
-  chain_->end_time = environment_.GetTime();
+  last_file_.emplace();
+  if (stream_->parent) {
+    last_file_->increment_cell_count =
+        stream_->cell_count - std::min(stream_->cell_count, stream_->image_planner->cell_count());
+  }
+  last_file_->state = stream_->request.state->id;
+  last_file_->stream_id = stream_->id;
+  last_file_->checkpoint_replicas = std::move(stream_->request.checkpoint_replicas);
+  last_file_->end_time = environment_.GetTime();
   stream_.reset();
 }
 

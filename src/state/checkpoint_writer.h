@@ -8,12 +8,16 @@
 #include <vector>
 
 #include "state/checkpoint_store.h"
+#include "state/image_planner.h"
 #include "state/replica.h"
 
 namespace neurocut::state {
 
 // Streams the state that the coordinator names to this server's store and to any remote replicas,
-// in paced chunks, while newer states go on being committed. It replaces a file of that state that
+// in paced chunks, while newer states go on being committed. Each file but the first has only the
+// changes since its parent, and the image of one range of cells.
+//
+// It replaces a file of that state that
 // other memory has written, since no scrub of the present memory can show that file to be intact.
 class CheckpointWriter {
  public:
@@ -44,7 +48,7 @@ class CheckpointWriter {
   // Continues the present stream without `checkpoint_replica`.
   void DropCheckpointReplica(NodeId checkpoint_replica);
   TimePoint Advance();
-  // Ends the chain of increments. Call before the replica closes.
+  // Makes the next file one without a parent. Call before the replica closes.
   void Reset();
 
  private:
@@ -56,9 +60,11 @@ class CheckpointWriter {
     uint64_t id = 0;
     Request request;  // Loses the checkpoint replicas that fail.
     std::optional<wire::StateId> parent;
+    std::optional<ImagePlanner> image_planner;  // Set if `parent` is.
     std::map<NodeId, uint32_t>
         awaited_checkpoint_replicas;  // With the count of unanswered polls in a row.
     uint64_t cursor = 0;
+    uint64_t cell_count = 0;  // Of the chunks so far.
     bool has_sent_header = false;
     bool has_sent_last_chunk = false;
     TimePoint start_time;
@@ -66,11 +72,11 @@ class CheckpointWriter {
     TimePoint next_poll_time;
   };
   // The last stream that ended. Its state is the partition's last cut.
-  struct Chain {
+  struct LastFile {
     wire::StateId state;
     uint64_t stream_id = 0;
     std::vector<NodeId> checkpoint_replicas;
-    uint32_t limit_percent = 0;  // The chain ends at this share of the limits.
+    uint64_t increment_cell_count = 0;  // Of the cells outside its image. 0 if unknown.
     TimePoint end_time;
   };
 
@@ -80,13 +86,11 @@ class CheckpointWriter {
   void AddOwnFile(Version version, uint64_t stream_id);
   // Whether the last stream has reached all of `checkpoint_replicas`, and the local store still
   // holds its file.
-  bool IsChainStoredOn(const std::vector<NodeId>& checkpoint_replicas) const;
+  bool IsLastFileStoredOn(const std::vector<NodeId>& checkpoint_replicas) const;
   // Whether the present replica has written the requested copies, or was loaded from the local one.
   bool HasOwnCheckpoint(const Request& request) const;
-  bool CanExtendChain(const Request& request) const;
-  uint32_t DrawLimitPercent();
   // Lets the next file be an increment, if the replica has just been loaded from the local disk.
-  void AdoptLoadedChain();
+  void AdoptLoadedFile();
   void StartStream();
   TimePoint GetNextChunkTime() const;
   void SendChunk();
@@ -101,8 +105,8 @@ class CheckpointWriter {
   uint32_t writer_index_ = 0;
   std::optional<Request> request_;
   std::optional<Stream> stream_;
-  std::optional<Chain> chain_;
-  std::optional<Chain> loaded_chain_;  // It becomes chain_ when the first stream starts.
+  std::optional<LastFile> last_file_;
+  std::optional<LastFile> loaded_file_;  // It becomes last_file_ when the first stream starts.
   std::set<Version> sent_versions_;
   std::map<Version, OwnFile> own_files_;
   Version own_checkpoint_version_;

@@ -56,6 +56,7 @@ class Replica {
   Replica(runtime::Environment& environment, ThreadPool& threads)
       : environment_(environment), threads_(threads) {}
 
+  ThreadPool& threads() { return threads_; }
   bool is_open() const { return partition_ != nullptr; }
   // The cells that deltas have overwritten since construction.
   uint64_t change_count() const { return change_count_; }

@@ -68,7 +68,8 @@ void StateSource::HandleStateTransferRequest(NodeId reader,
   } else if (state) {
     const engine::Partition& partition = replica_.partition();
     engine::StateChunk chunk = partition.ReadStateChunk(
-        state->version(), engine::ChunkScope::kSinceLoad, request.cursor());
+        state->version(), engine::ChunkScope::kSinceLoad, request.cursor(),
+ {.end_cursor = request.has_end_cursor() ? request.end_cursor() : UINT64_MAX});
     if (partition.is_corrupt()) return environment_.Send(reader, message);
     *reply.mutable_state() = state->id;
     reply.set_digest(state->digest);

@@ -5,6 +5,12 @@
 #include "engine/range_digests.h"
 
 namespace neurocut::state {
+namespace {
+
+// Restoring a chunk takes about 0.2 ms.
+constexpr size_t kChunksPerThread = 4;
+
+}  // namespace
 
 Synchronizer::Synchronizer(runtime::Environment& environment, const model::Network& network,
                            Replica& replica, const CheckpointStore& checkpoints,
@@ -35,16 +41,12 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
     retry_time_ = kDistantPast;
   }
   // A source that the coordinator has replaced may be unreachable, so its timeout is not awaited.
-  if (transfer_ &&
-      (desired_state.sync().is_restoring() || transfer_->source != environment_.self())) {
-    const auto& sources = transfer_->request.state_transfer_request().reads_checkpoint()
-                              ? desired_state.sync().checkpoint_replicas()
-                              : desired_state.sync().sources();
-    if (std::ranges::count(sources, transfer_->source.value()) == 0 &&
-        desired_state.sync().sources_size() + desired_state.sync().checkpoint_replicas_size() !=
-            0) {
-      FailTransfer();
-    }
+  const wire::SyncPlan& plan = desired_state.sync();
+  if (transfer_ && (plan.is_restoring() || !transfer_->is_local()) &&
+      plan.sources_size() + plan.checkpoint_replicas_size() != 0) {
+    const auto& sources =
+        transfer_->reads_checkpoint() ? plan.checkpoint_replicas() : plan.sources();
+    transfer_->RetainSources({sources.data(), static_cast<size_t>(sources.size())});
   }
   desired_state_ = desired_state;
   fetcher_.HandlePlan(desired_state.sync());
@@ -80,14 +82,14 @@ TimePoint Synchronizer::Advance() {
     LoadInitialNetwork();
     return kDistantFuture;
   }
+  if (transfer_) return AdvanceTransfer();
   if (environment_.GetTime() < retry_time_) return retry_time_;
   if (retry_time_ != kDistantPast) {
     retry_time_ = kDistantPast;
-    transfer_.reset();
     ++source_rotation_;
   }
   if (desired_state_ && !ChooseRequest()) return environment_.GetTime();
-  if (transfer_) return retry_time_;
+  if (transfer_) return transfer_->Advance();
   if (probe_ && probe_->deadline() > environment_.GetTime()) return probe_->deadline();
   return fetcher_.Advance(replica_.is_open() && desired_state_ &&
                           !desired_state_->sync().is_restoring() &&
@@ -116,11 +118,11 @@ bool Synchronizer::ChooseRequest() {
   if (runtime::IsInitialState(desired_state.state())) {
     LoadInitialNetwork();
   } else if (std::ranges::count(checkpoint_replicas, environment_.self().value()) != 0) {
-    StartTransfer(environment_.self(), &desired_state.state());
+    StartCheckpointTransfer(environment_.self(), desired_state.state());
   } else if (has_sources) {
-    StartTransfer(ChooseSource(desired_state.sync().sources()));
+    StartPeerTransfer();
   } else if (!checkpoint_replicas.empty()) {
-    StartTransfer(ChooseSource(checkpoint_replicas), &desired_state.state());
+    StartCheckpointTransfer(ChooseSource(checkpoint_replicas), desired_state.state());
   }
   return true;
 }
@@ -131,7 +133,7 @@ void Synchronizer::ChooseTransfer() {
   // Loading the file verifies it. After a peer's copy, CheckpointWriter would write it again.
   if (HasLocalCheckpoint(desired_state.state()) &&
       !std::exchange(has_tried_local_checkpoint_, true)) {
-    return StartTransfer(self, &desired_state.state());
+    return StartCheckpointTransfer(self, desired_state.state());
   }
   if (may_resume_ && !probe_ && runtime::IsInitialState(replica_.newest()->id)) {
     if (const auto state =
@@ -143,10 +145,10 @@ void Synchronizer::ChooseTransfer() {
   const auto result =
       may_resume_ && probe_ ? probe_->Advance(desired_state) : ResumeProbe::Result::kRefused;
   if (result == ResumeProbe::Result::kConfirmed) {
-    StartTransfer(self, &probe_->checkpoint());
+    StartCheckpointTransfer(self, probe_->checkpoint());
   } else if (result == ResumeProbe::Result::kRefused) {
     probe_.reset();
-    StartTransfer(ChooseSource(desired_state.sync().sources()));
+    StartPeerTransfer();
   }
 }
 
@@ -221,25 +223,29 @@ bool Synchronizer::ComputeSlice() {
   return has_computed;
 }
 
-void Synchronizer::StartTransfer(NodeId source, const wire::StateId* checkpoint) {
-  fetcher_.Reset();
-  may_resume_ = false;
-  transfer_ = {source};
-  wire::StateTransferRequest& request = *transfer_->request.mutable_state_transfer_request();
-  request.set_transfer_id(environment_.DrawRandomBits());
-  request.set_partition(environment_.topology().GetPartition(environment_.self()).value());
-  request.set_reads_checkpoint(checkpoint != nullptr);
-  if (checkpoint != nullptr) {
-    *request.mutable_state() = *checkpoint;
-  } else if (desired_state_->sync().is_restoring()) {
-    *request.mutable_state() = desired_state_->state();
-  }
-  SendTransferRequest();
+void Synchronizer::StartCheckpointTransfer(NodeId source, const wire::StateId& checkpoint) {
+  StartTransfer({.sources = {source}, .state = checkpoint, .reads_checkpoint = true});
 }
 
-void Synchronizer::SendTransferRequest() {
-  environment_.Send(transfer_->source, transfer_->request);
-  retry_time_ = environment_.GetTime() + environment_.tuning().storage.transfer_reply_timeout;
+void Synchronizer::StartPeerTransfer() {
+  const auto& sources = desired_state_->sync().sources();
+  StateFetcher::Options options;
+  // A wrong copy from several sources does not show which of them to avoid.
+  for (int offset = 0; offset < (has_rejected_copy_ ? 1 : sources.size()); ++offset) {
+    options.sources.emplace_back(
+        sources[static_cast<int>((source_rotation_ + offset) % sources.size())]);
+  }
+  if (desired_state_->sync().is_restoring()) options.state = desired_state_->state();
+  StartTransfer(std::move(options));
+}
+
+void Synchronizer::StartTransfer(StateFetcher::Options options) {
+  fetcher_.Reset();
+  may_resume_ = false;
+  const engine::Partition& partition =
+      replica_.is_open() ? replica_.partition() : *unfinished_partition_;
+  options.end_cursor = partition.dirty_cells().word_count();
+  transfer_ = std::make_unique<StateFetcher>(environment_, std::move(options));
 }
 
 void Synchronizer::FailTransfer() {
@@ -247,13 +253,15 @@ void Synchronizer::FailTransfer() {
   retry_time_ = environment_.GetTime() + environment_.tuning().GetPollInterval();
 }
 
-void Synchronizer::HandleStateTransferReply(const wire::StateTransferReply& reply) {
-  if (!transfer_ ||
-      reply.transfer_id() != transfer_->request.state_transfer_request().transfer_id()) {
-    return;
-  }
-  if (!reply.has_state()) return FailTransfer();
-  const Version version(reply.state().version());
+void Synchronizer::HandleStateTransferReply(wire::StateTransferReply& reply) {
+  if (!transfer_) return;
+  const bool had_started = transfer_->has_started();
+  transfer_->HandleReply(reply);
+  if (!had_started && transfer_->has_started()) PrepareOverwrite();
+}
+
+void Synchronizer::PrepareOverwrite() {
+  const Version version(transfer_->state().version());
   if (replica_.is_open()) {
     // Only a restore may give up a state for an older one.
     if (replica_.newest()->version() >= version &&
@@ -282,48 +290,56 @@ void Synchronizer::HandleStateTransferReply(const wire::StateTransferReply& repl
     return;
   }
   newest_written_version_ = version;
-  exports_.SaveOverwrittenValues(*unfinished_partition_, reply.chunk());
-  if (const Status status = unfinished_partition_->RestoreStateChunk(reply.chunk()); !status.ok()) {
-    RejectCopy(*transfer_, reply.state(), status);
-    return LoadInitialNetwork();
-  }
-  wire::StateTransferRequest& request = *transfer_->request.mutable_state_transfer_request();
-  *request.mutable_state() = reply.state();
-  request.set_cursor(reply.next_cursor());
-  request.set_chain_id(reply.chain_id());
-  if (reply.is_last()) return VerifyTransfer({reply.state(), reply.digest()});
-  SendTransferRequest();
 }
 
-void Synchronizer::RejectCopy(Transfer transfer, const wire::StateId& state, const Status& error) {
+TimePoint Synchronizer::AdvanceTransfer() {
+  const TimePoint deadline = transfer_->Advance();
+  if (transfer_->HasFailed()) {
+    FailTransfer();
+    return retry_time_;
+  }
+  ThreadPool& threads = replica_.threads();
+  const std::vector<std::string> chunks =
+      transfer_->TakeChunks(kChunksPerThread * threads.thread_count());
+  if (chunks.empty()) return deadline;
+  for (const std::string& chunk : chunks) {
+    exports_.SaveOverwrittenValues(*unfinished_partition_, chunk);
+  }
+  if (const Status status = unfinished_partition_->RestoreStateChunks(chunks, threads);
+      !status.ok()) {
+    RejectCopy(*transfer_, status);
+    LoadInitialNetwork();
+  } else if (transfer_->IsComplete()) {
+    VerifyTransfer();
+  }
+  return environment_.GetTime();
+}
+
+void Synchronizer::RejectCopy(StateFetcher& transfer, const Status& error) {
   const std::string message =
-      fmt::format("the copy of version {} from {} is wrong: {}", state.version(),
-                  environment_.topology().GetName(transfer.source), GetMessage(error));
+      fmt::format("the copy of version {} from {} is wrong: {}", transfer.state().version(),
+                  transfer.DescribeSources(), GetMessage(error));
   environment_.Log(runtime::Severity::kWarning, message);
   ++source_rotation_;
   // A first failure may be due to this server's memory, which each failure replaces.
-  wire::StateTransferRequest& request = *transfer.request.mutable_state_transfer_request();
-  if (!std::exchange(has_rejected_copy_, true) || !request.reads_checkpoint()) return;
-  *request.mutable_state() = state;
-  request.set_damage_report(message);
-  environment_.Send(transfer.source, transfer.request);
+  if (std::exchange(has_rejected_copy_, true) && transfer.reads_checkpoint()) {
+    transfer.ReportDamage(message);
+  }
 }
 
-// The source must keep the copied state and the later deltas, however long the digest takes.
+// The sources must keep the copied state and the later deltas, however long the digest takes.
 TimePoint Synchronizer::RenewLease() {
-  if (!completed_transfer_ ||
-      completed_transfer_->request.state_transfer_request().reads_checkpoint()) {
-    return kDistantFuture;
-  }
+  if (!completed_transfer_ || completed_transfer_->reads_checkpoint()) return kDistantFuture;
   if (const TimePoint now = environment_.GetTime(); now >= renewal_time_) {
-    environment_.Send(completed_transfer_->source, completed_transfer_->request);
+    completed_transfer_->RenewLeases();
     renewal_time_ = now + environment_.tuning().ping_timeout;
   }
   return renewal_time_;
 }
 
-void Synchronizer::VerifyTransfer(ReplicaState state) {
-  completed_transfer_ = std::exchange(transfer_, std::nullopt);
+void Synchronizer::VerifyTransfer() {
+  ReplicaState state{transfer_->state(), transfer_->digest()};
+  completed_transfer_ = std::move(transfer_);
   renewal_time_ = environment_.GetTime() + environment_.tuning().ping_timeout;
   is_job_running_ = true;
   unfinished_partition_->FinishRestore(state.version());
@@ -336,25 +352,25 @@ void Synchronizer::VerifyTransfer(ReplicaState state) {
         return LoadedPartition{std::move(partition), std::move(digests)};
       },
       [this, state = std::move(state)](LoadedPartition restored) {
-        const Transfer transfer = *std::exchange(completed_transfer_, std::nullopt);
+        const std::unique_ptr<StateFetcher> transfer = std::move(completed_transfer_);
         is_job_running_ = false;
         retry_time_ = kDistantPast;
         if (const model::Digest digest = engine::SumDigests(restored.range_digests);
             digest != state.digest) {
           return RejectCopy(
-              transfer, state.id,
+              *transfer,
               MakeError(StatusCode::kDataLoss, "its digest is {:016x}, expected {:016x}", digest,
                         state.digest));
         }
         environment_.Log(runtime::Severity::kInfo,
                          fmt::format("copied version {} from {}", state.id.version(),
-                                     environment_.topology().GetName(transfer.source)));
+                                     transfer->DescribeSources()));
         has_rejected_copy_ = false;
         replica_.Open(std::move(restored.partition),
                       {.id = state.id,
                        .digest = state.digest,
                        .range_digests = std::move(restored.range_digests),
-                       .is_from_local_checkpoint = transfer.source == environment_.self()});
+                       .is_from_local_checkpoint = transfer->is_local()});
         if (probe_ && probe_->checkpoint() == state.id) {
           fetcher_.Reset(Version(probe_->last_state().version()));
         }

@@ -13,6 +13,7 @@
 #include "state/export_source.h"
 #include "state/replica.h"
 #include "state/resume_probe.h"
+#include "state/state_fetcher.h"
 
 namespace neurocut::state {
 
@@ -40,7 +41,7 @@ class Synchronizer {
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
   void HandleDeltaReply(NodeId source, wire::DeltaReply& reply);
-  void HandleStateTransferReply(const wire::StateTransferReply& reply);
+  void HandleStateTransferReply(wire::StateTransferReply& reply);
   TimePoint Advance();
   // Applies a part of a committed step. Returns false if there was none.
   bool ComputeSlice();
@@ -53,10 +54,6 @@ class Synchronizer {
     std::unique_ptr<engine::Partition> partition;
     std::vector<model::Digest> range_digests;
   };
-  struct Transfer {
-    NodeId source;
-    wire::Envelope request;
-  };
 
   // LoadInitialNetwork, without discarding the leases of exports.
   void StartLoading();
@@ -67,15 +64,18 @@ class Synchronizer {
   bool HasLocalCheckpoint(const wire::StateId& state) const;
   bool IsInView() const { return desired_state_ && desired_state_->sync().is_in_view(); }
   bool IsBehindView() const;
-  // Reads the source's memory unless `checkpoint` is set.
-  void StartTransfer(NodeId source, const wire::StateId* checkpoint = nullptr);
-  void SendTransferRequest();
+  void StartCheckpointTransfer(NodeId source, const wire::StateId& checkpoint);
+  void StartPeerTransfer();
+  void StartTransfer(StateFetcher::Options options);
+  // Closes the replica, for the chunks of transfer_. It may end the transfer instead.
+  void PrepareOverwrite();
+  TimePoint AdvanceTransfer();
   void FailTransfer();
-  void VerifyTransfer(ReplicaState state);
+  void VerifyTransfer();
   // Returns when to call it again.
   TimePoint RenewLease();
-  // `error` says what is wrong with the copy of `state` that `transfer` has delivered.
-  void RejectCopy(Transfer transfer, const wire::StateId& state, const Status& error);
+  // `error` says what is wrong with the copy that `transfer` has delivered.
+  void RejectCopy(StateFetcher& transfer, const Status& error);
   NodeId ChooseSource(const google::protobuf::RepeatedField<uint32_t>& candidates) const;
 
   runtime::Environment& environment_;
@@ -100,9 +100,8 @@ class Synchronizer {
   Version newest_written_version_;
   // Set while exports save the values of unfinished_partition_, before a load replaces it.
   std::optional<engine::CellScanner> export_scanner_;
-  std::optional<Transfer> transfer_;
-  // Set while a job computes the digest of its copy. Its request is for the end of the transfer.
-  std::optional<Transfer> completed_transfer_;
+  std::unique_ptr<StateFetcher> transfer_;
+  std::unique_ptr<StateFetcher> completed_transfer_;  // While a job computes its copy's digest.
   TimePoint renewal_time_;
   bool has_rejected_copy_ = false;  // Since the last correct one.
   // Outside a restore each process tries that once, because its disk may hang.
@@ -114,7 +113,7 @@ class Synchronizer {
   bool has_been_current_ = false;
   Version committed_version_;  // The newest that the view is known to hold.
   uint64_t source_rotation_;
-  // A request of a transfer is outstanding, or has failed, until then.
+  // After a failed transfer, the next one waits until then.
   TimePoint retry_time_ = kDistantPast;
 };
 

@@ -54,7 +54,8 @@ StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadCheckpointHeader(
   wire::CheckpointHeader header;
   if (block.type != BlockType::kCheckpointHeader || !header.ParseFromString(block.payload) ||
       GetCheckpointName(header) != name ||
-      (header.has_parent() && header.parent().version() >= header.state().version())) {
+      (header.has_parent() && header.parent().version() >= header.state().version()) ||
+ (header.has_image() && (header.image().word_count() == 0 || header.image().begin() > header.image().end()))) {
     return MakeError(StatusCode::kDataLoss, "{} does not hold the checkpoint that it is named for",
                      name);
   }
@@ -93,19 +94,28 @@ StatusOr<CheckpointListing> ScanCheckpoints(runtime::Directory& directory) {
 
 StatusOr<CheckpointChunk> ReadCheckpointChunk(runtime::Directory& directory,
                                               const wire::CheckpointHeader& expected,
-                                              uint64_t offset) {
+                                              uint64_t offset, uint64_t min_bytes) {
   const std::string name = GetCheckpointName(expected);
   if (offset == 0) {
     ASSIGN_OR_RETURN(offset, CheckHeader(directory, expected));
   }
-  ASSIGN_OR_RETURN(Block block, ReadBlock(directory, name, offset));
+  CheckpointChunk result{.next_offset = offset};
+  uint64_t byte_count = 0;
+  do {
+    ASSIGN_OR_RETURN(Block block, ReadBlock(directory, name, result.next_offset));
+    const bool is_last = block.type == BlockType::kLastCheckpointChunk;
+    if (!is_last && block.type != BlockType::kCheckpointChunk) {
+      return MakeError(StatusCode::kDataLoss, "{} has no chunk at offset {}", name,
+                       result.next_offset);
+    }
+    (byte_count == 0 ? result.bytes : result.later_chunks.emplace_back()) =
+        std::move(block.payload);
+    byte_count = block.next_offset - offset;
+    result.next_offset = is_last ? 0 : block.next_offset;
+  } while (result.next_offset != 0 && byte_count < min_bytes);
   // A new file of the same checkpoint may have a valid block at the same offset.
   RETURN_IF_ERROR(CheckHeader(directory, expected).status());
-  const bool is_last = block.type == BlockType::kLastCheckpointChunk;
-  if (!is_last && block.type != BlockType::kCheckpointChunk) {
-    return MakeError(StatusCode::kDataLoss, "{} has no chunk at offset {}", name, offset);
-  }
-  return CheckpointChunk{std::move(block.payload), is_last ? 0 : block.next_offset};
+  return result;
 }
 
 CheckpointFileWriter::CheckpointFileWriter(runtime::Directory& directory,

@@ -15,7 +15,7 @@
 
 namespace neurocut::storage {
 
-// Format 1 has no stream_id, and format 2 no needs_scrub.
+// Format 1 has no stream_id, and format 2 no needs_scrub or image.
 inline constexpr uint32_t kCheckpointFormatVersion = 3;
 
 struct CheckpointListing {
@@ -29,6 +29,7 @@ struct CheckpointListing {
 
 struct CheckpointChunk {
   std::string bytes;
+  std::vector<std::string> later_chunks;
   uint64_t next_offset = 0;  // 0 after the file's last chunk.
 };
 
@@ -44,10 +45,10 @@ StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadCheckpointHeader(
     runtime::Directory& directory, const std::string& name);
 
 // The first chunk is at offset 0. Fails with kDataLoss if the file is damaged or cut short, or if
-// it does not have the header `expected`.
+// it does not have the header `expected`. It reads later chunks until it has `min_bytes`.
 StatusOr<CheckpointChunk> ReadCheckpointChunk(runtime::Directory& directory,
                                               const wire::CheckpointHeader& expected,
-                                              uint64_t offset);
+                                              uint64_t offset, uint64_t min_bytes = 0);
 
 // Writes one file under a temporary name. It gets its own name, durably, with the last chunk.
 // Not thread-safe. After an error only Discard may be called.

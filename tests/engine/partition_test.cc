@@ -164,6 +164,28 @@ TEST_F(PartitionTest, IncrementHoldsAVersionThatWasPartlyPreparedAtThePreviousCu
                  Version(1));
 }
 
+TEST_F(PartitionTest, IncrementsWithRotatingImagesRestoreInParallelWithoutAFullFile) {
+  const uint64_t image_size = partition_->dirty_cells().word_count() / 3 + 1;
+  ApplyRandomChanges(Version(1), 20'000);
+  partition_->CutIncrement(Version(1));
+  std::vector<std::string> chunks;
+  for (uint64_t index = 0; index < 3; ++index) {
+    const Version version(2 + index);
+    ApplyRandomChanges(version, 5'000);
+    partition_->CutIncrement(version);
+    for (StateChunk chunk; !chunk.is_last; chunks.push_back(chunk.bytes)) {
+      chunk = partition_->ReadStateChunk(
+          version, ChunkScope::kSinceLastCut, chunk.next_cursor,
+          {.image_begin = index * image_size, .image_end = (index + 1) * image_size});
+    }
+  }
+  const std::unique_ptr<Partition> restored = LoadPartition();
+  ThreadPool threads(4);
+  ASSERT_EQ(restored->RestoreStateChunks(chunks, threads), OkStatus());
+  restored->FinishRestore(Version(4));
+  EXPECT_EQ(restored->ComputeDigest(threads), digests_.at(Version(4)));
+}
+
 TEST_F(PartitionTest, DroppingVersionsFreesTheirMemory) {
   const uint64_t initial_bytes = partition_->GetMemoryBytes();
   for (const uint64_t version : {2, 5, 6}) ApplyRandomChanges(Version(version), 1000);

@@ -105,13 +105,11 @@ TEST(DeltaLogTest, ServerThatWasPausedForAMinuteCopiesOnlyDeltas) {
   });
 }
 
-TEST(DeltaLogTest, RestartedServerLoadsItsCheckpointAndLogAndExtendsItsChain) {
+TEST(DeltaLogTest, RestartedServerLoadsItsCheckpointAndLogAndWritesNoFullFile) {
   RunScenario(MakeOptions(), [](Simulation& run) {
-    // A chain that has just started is far from its limits.
     CopyCounter counter(run);
     std::vector<bool>& files = counter.has_parent_by_file;
-    ASSERT_TRUE(run.scheduler.RunUntil([&] { return !files.empty() && !files.back(); }, 70s));
-    run.scheduler.RunFor(1500ms);
+    RunPastCheckpoint(run);
     files.clear();
     run.cluster.Kill(kServer, Crash::kProcess, 20s);
     const SimulatedDisk::Image log_files = CopyLogFiles(run, kServer);
@@ -122,7 +120,7 @@ TEST(DeltaLogTest, RestartedServerLoadsItsCheckpointAndLogAndExtendsItsChain) {
     run.ExpectHealth();
     EXPECT_TRUE(std::ranges::includes(CopyLogFiles(run, kServer), log_files));
     EXPECT_TRUE(!files.empty() && files.front());
-    // The recovery reads the extended chain.
+    // The recovery reads the files of both processes.
     for (const NodeId peer : kPeers) run.cluster.Kill(peer, Crash::kPower, 10s);
     run.cluster.Kill(kServer, Crash::kProcess, 100ms);
   });

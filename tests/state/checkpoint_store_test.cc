@@ -25,7 +25,7 @@ std::string GetName(uint64_t version) {
   return storage::GetCheckpointName(header);
 }
 
-// Starts with the chain 10 <- 20 <- 30.
+// Starts with the files 10 <- 20 <- 30, which have no images, like those of format 2.
 class CheckpointStoreTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -51,6 +51,16 @@ class CheckpointStoreTest : public testing::Test {
     return !TakeReply().checkpoint_ack().is_failed();
   }
 
+  // The partition has 6 words, and the file's parent is 10 versions older.
+  void WriteImage(uint64_t version, uint64_t begin, uint64_t end) {
+    wire::ImageRange image;
+    image.set_begin(begin);
+    image.set_end(end);
+    image.set_word_count(6);
+    StartWrite(MakeState(version), MakeState(version - 10), image);
+    EXPECT_FALSE(TakeReply().checkpoint_ack().is_failed());
+  }
+
   // Returns a request for the second chunk of the new file of `state`.
   wire::StateTransferRequest WriteTwoChunks(const wire::StateId& state) {
     wire::CheckpointWrite write;
@@ -69,8 +79,10 @@ class CheckpointStoreTest : public testing::Test {
     return TakeReply().state_transfer_request();
   }
 
-  void StartWrite(const wire::StateId& state, const std::optional<wire::StateId>& parent) {
+  void StartWrite(const wire::StateId& state, const std::optional<wire::StateId>& parent,
+                  const std::optional<wire::ImageRange>& image = std::nullopt) {
     wire::CheckpointWrite write;
+    if (image) *write.mutable_header()->mutable_image() = *image;
     write.set_stream_id(environment_.DrawRandomBits());
     *write.mutable_header()->mutable_state() = state;
     if (parent) *write.mutable_header()->mutable_parent() = *parent;
@@ -113,6 +125,36 @@ TEST_F(CheckpointStoreTest, ServesAChainOldestFirstAfterARestart) {
   EXPECT_THAT(ListOfferedVersions(), ElementsAre(10, 20, 30));
   EXPECT_THAT(ReadChunks(30), ElementsAre("10", "20", "30"));
   EXPECT_THAT(ReadChunks(20), ElementsAre("10", "20"));
+}
+
+TEST_F(CheckpointStoreTest, EarlierFilesAreRemovedOnceTheImagesCoverEveryCell) {
+  WriteImage(40, 0, 2);
+  WriteImage(50, 2, 5);
+  EXPECT_THAT(ReadChunks(50), ElementsAre("10", "20", "30", "40", "50"));
+  WriteImage(60, 5, 6);
+  WriteImage(70, 6, 7);
+  WriteImage(80, 7, 8);
+  Restart();
+  EXPECT_THAT(ReadChunks(60), ElementsAre("40", "50", "60"));
+  EXPECT_THAT(ReadChunks(70), ElementsAre("40", "50", "60", "70"));
+  store_->RemoveBefore(Version(80));
+  EXPECT_THAT(ReadChunks(80), ElementsAre("50", "60", "70", "80"));
+  EXPECT_EQ(disk_.CopyImage().size(), 4);
+}
+
+TEST_F(CheckpointStoreTest, MissingImageWithdrawsOnlyTheCheckpointsThatNeedIt) {
+  for (uint64_t index = 0; index < 5; ++index) WriteImage(40 + 10 * index, 3 * index, 3 * index + 3);
+  ASSERT_TRUE(disk_.RemoveFile(GetName(50)).ok());
+  Restart();
+  EXPECT_THAT(ListOfferedVersions(), ElementsAre(10, 20, 30, 40, 70, 80));
+}
+
+TEST_F(CheckpointStoreTest, ImageOfARewrittenFileCoversNoGap) {
+  WriteImage(40, 0, 2);
+  WriteImage(50, 2, 4);
+  WriteImage(60, 4, 6);
+  WriteImage(50, 2, 3);
+  EXPECT_THAT(ReadChunks(60), ElementsAre("10", "20", "30", "40", "50", "60"));
 }
 
 TEST_F(CheckpointStoreTest, MissingIncrementWithdrawsTheLaterOnes) {

@@ -1,0 +1,74 @@
+// A server with an empty disk copies its partition from several peers.
+#include "tests/simulation/unchecked_run.h"
+
+namespace neurocut::simulation {
+namespace {
+
+constexpr NodeId kServer(3);
+
+// Replaces the disk of kServer, and passes each reply with a chunk for it to `handle_reply`, which
+// returns false to drop it. The server must then become healthy.
+void RunTransfer(
+    absl::FunctionRef<bool(Simulation&, NodeId source, wire::StateTransferReply&)> handle_reply,
+    size_t expected_rejection_count = 0) {
+  const auto scenario = [&](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    run.cluster.Kill(kServer, Crash::kPower, 5s);
+    run.cluster.GetMachine(kServer).disk.RestoreImage({});
+    run.scheduler.RunFor(4900ms);
+    run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+      return receiver != kServer || message.state_transfer_reply().chunk().size() <= 1 ||
+             handle_reply(run, sender, *message.mutable_state_transfer_reply());
+    });
+    run.ExpectHealth();
+    run.cluster.set_interceptor(nullptr);
+    EXPECT_EQ(log.CountLines("copied version"), 1);
+    EXPECT_EQ(log.CountLines("is wrong"), expected_rejection_count);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+  };
+  RunScenario({.partition_count = 1, .replica_count = 4}, scenario, 1,
+              [](uint64_t) { return MakeDenseModel(2, 100); });
+}
+
+TEST(StateTransferTest, EveryPeerSendsRangesOfOneState) {
+  std::set<NodeId> sources;
+  std::set<uint64_t> versions;
+  RunTransfer([&](Simulation&, NodeId source, wire::StateTransferReply& reply) {
+    sources.insert(source);
+    versions.insert(reply.state().version());
+    return true;
+  });
+  EXPECT_EQ(sources.size(), 3);
+  EXPECT_EQ(versions.size(), 1);
+}
+
+// The parameter is whether the source refuses, instead of being silent.
+class FailedSourceTest : public testing::TestWithParam<bool> {};
+
+TEST_P(FailedSourceTest, OtherPeersTakeOverItsRanges) {
+  std::vector<NodeId> sources;
+  std::set<uint64_t> versions;
+  RunTransfer([&](Simulation&, NodeId source, wire::StateTransferReply& reply) {
+    versions.insert(reply.state().version());
+    if (std::ranges::count(sources, source) == 0) sources.push_back(source);
+    if (sources.size() < 2 || source != sources[1]) return true;
+    reply.clear_state();
+    return GetParam();
+  });
+  EXPECT_EQ(versions.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Failures, FailedSourceTest, testing::Bool());
+
+TEST(StateTransferTest, WrongCopyIsRepeatedFromOnePeer) {
+  std::optional<NodeId> wrong_source;
+  const auto handle_reply = [&](Simulation&, NodeId source, wire::StateTransferReply& reply) {
+    if (!wrong_source) wrong_source = source;
+    if (source == wrong_source) reply.mutable_chunk()->end()[-4] ^= 1;
+    return true;
+  };
+  RunTransfer(handle_reply, /*expected_rejection_count=*/1);
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
