@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "engine/memory_repair.h"
 #include "engine/range_digests.h"
 #include "model/slices.h"
 
@@ -243,6 +244,19 @@ void Partition::FinishRestore(Version version) {
   FinishCut();
   steps_.clear();
   newest_version_ = version;
+}
+
+Status Partition::RepairMemory(std::span<const LineIndex> indices, std::string_view copies) {
+  // The old values may be corrupt, and the next checkpoint does not need this cut.
+  unmarked_changes_.clear();
+  FinishRestore(newest_version_);
+  RETURN_IF_ERROR(RepairStore(store_, indices, copies));
+  store_.has_failed_check = false;
+  bias_bounds_ = BiasBounds(settings_, store_);
+  old_lines_.clear();
+  discarded_lines_.reset();
+  if (has_reserved_preparation_memory_) ReservePreparationMemory();
+  return OkStatus();
 }
 
 ParameterReader Partition::OpenVersion(Version version) const {

@@ -115,6 +115,10 @@ class Partition {
   // Declares that the parameters now are those of `version`, the only readable version.
   void FinishRestore(Version version);
 
+  // Calls RepairStore, rebuilds all other memory that passes read, and resets is_corrupt(). Only
+  // the newest version stays readable. The caller must then verify the digests.
+  Status RepairMemory(std::span<const LineIndex> indices, std::string_view copies);
+
   // For the other classes of the engine.
   const CellStore& store() const { return store_; }
   const BiasBounds& bias_bounds() const { return bias_bounds_; }

@@ -26,7 +26,8 @@ ServerStorage::ServerStorage(runtime::Environment& environment, const model::Net
       snapshot_copier_(environment, checkpoint_store_),
       rollback_(environment, network, replica, callbacks.request_status),
       scrubber_(environment, replica, checkpoint_store_, checkpoint_writer_,
-                [this] { DiscardReplica(); }) {}
+                [this] { StartRepair(); }),
+ repairer_(environment, replica, std::bind_front(&ServerStorage::FinishRepair, this)) {}
 
 void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
   switch (message.body_case()) {
@@ -42,6 +43,7 @@ void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
     }
     case wire::Envelope::kStateTransferReply:
       synchronizer_.HandleStateTransferReply(*message.mutable_state_transfer_reply());
+      repairer_.HandleReply(*message.mutable_state_transfer_reply());
       snapshot_copier_.HandleStateTransferReply(*message.mutable_state_transfer_reply());
       return rollback_.HandleStateTransferReply(*message.mutable_state_transfer_reply());
     case wire::Envelope::kScrubRequest:
@@ -73,19 +75,34 @@ void ServerStorage::HandleDesiredState(const wire::DesiredState& desired_state) 
   snapshot_copier_.HandleDesiredState(desired_state);
   rollback_.HandleDesiredState(desired_state);
   scrubber_.HandleDesiredState(desired_state);
+  repairer_.HandleDesiredState(desired_state);
 }
 
 void ServerStorage::DiscardLostState(const wire::StateId& state) {
   checkpoint_store_.SetAsideLostState(state);
+  repairer_.HandleLostState(state);
   if (!replica_.is_open() || replica_.newest()->id != state) return;
   environment_.Log(runtime::Severity::kWarning,
                    fmt::format("discarding the lost version {}", state.version()));
-  DiscardReplica();
-}
-
-void ServerStorage::DiscardReplica() {
   delta_log_.Clear();
   synchronizer_.LoadInitialNetwork();
+}
+
+void ServerStorage::StartRepair() {
+  delta_log_.Clear();  // No checksum has covered the deltas in memory.
+  if (environment_.topology().GetReplicaCount(
+          environment_.topology().GetPartition(environment_.self())) == 1) {
+    scrubber_.FinishRepair(absl::UnavailableError("its group has no other server"));
+    return synchronizer_.LoadInitialNetwork();
+  }
+  synchronizer_.Suspend();
+  repairer_.Start();
+}
+
+void ServerStorage::FinishRepair(const Status& status,
+                                 std::unique_ptr<engine::Partition> corrupt_partition) {
+  scrubber_.FinishRepair(status);
+  synchronizer_.Resume(std::move(corrupt_partition));
 }
 
 // A server that has been absent resumes from its newest checkpoint, which becomes the parent of its
@@ -110,7 +127,7 @@ void ServerStorage::DiscardExpiredStates() {
 
 TimePoint ServerStorage::AdvanceTransfers() {
   state_source_.Advance();
-  return std::min({synchronizer_.Advance(), checkpoint_writer_.Advance(),
+  return std::min({repairer_.Advance(), synchronizer_.Advance(), checkpoint_writer_.Advance(),
                    delta_log_.Advance(/*is_suspended=*/checkpoint_store_.has_disk_error())});
 }
 

@@ -10,6 +10,7 @@
 #include "state/checkpoint_writer.h"
 #include "state/delta_log.h"
 #include "state/export_source.h"
+#include "state/memory_repairer.h"
 #include "state/replica.h"
 #include "state/rollback_preparer.h"
 #include "state/scrubber.h"
@@ -64,8 +65,8 @@ class ServerStorage {
 
  private:
   void ReleaseReplica();
-  // Replaces a replica that is corrupt or of a lost history. Its logged steps may be so too.
-  void DiscardReplica();
+  void StartRepair();
+  void FinishRepair(const Status& status, std::unique_ptr<engine::Partition> corrupt_partition);
   // The own checkpoint to keep whether or not the coordinator needs it.
   std::optional<Version> FindResumeVersion(const wire::DesiredState& desired_state) const;
 
@@ -81,6 +82,7 @@ class ServerStorage {
   state::SnapshotCopier snapshot_copier_;
   state::RollbackPreparer rollback_;
   state::Scrubber scrubber_;
+  state::MemoryRepairer repairer_;
   std::optional<Version> held_version_at_trim_;
 };
 

@@ -14,12 +14,12 @@ constexpr Duration kMinScanInterval = 1s;
 
 Scrubber::Scrubber(runtime::Environment& environment, Replica& replica,
                    CheckpointStore& checkpoints, const CheckpointWriter& writer,
-                   std::function<void()> discard_replica)
+                   std::function<void()> repair_replica)
     : environment_(environment),
       replica_(replica),
       checkpoints_(checkpoints),
       writer_(writer),
-      discard_replica_(std::move(discard_replica)),
+      repair_replica_(std::move(repair_replica)),
       partition_(environment.topology().GetPartition(environment.self())) {}
 
 Version Scrubber::GetScrubbedCheckpointVersion() const {
@@ -39,6 +39,7 @@ bool Scrubber::HasUncheckedTraining() const {
 }
 
 Version Scrubber::GetScrubbedStateVersion() const {
+  if (suspicion_ && suspicion_->has_trained) return suspicion_->scrubbed_state_version;
   return HasUncheckedTraining() ? GetScannedVersion()
                                 : std::max(GetScannedVersion(), committed_version_);
 }
@@ -102,7 +103,10 @@ void Scrubber::Reset() {
   may_train_ = false;
   while (HasUncheckedTraining()) {
     InitializeProgress();
-    if (const Status status = ComputePacedSlice(); !status.ok()) RecordCorruption(status);
+    if (const Status status = ComputePacedSlice(); !status.ok()) {
+ RecordCorruption(status);
+ FinishRepair(absl::AbortedError("its memory is about to be replaced"));
+}
   }
   idle_check_count_ = 0;
   progress_.reset();
@@ -212,17 +216,25 @@ Status Scrubber::ComputePacedSlice() {
 
 void Scrubber::RecordCorruption(const Status& error) {
   ++corruption_count_;
-  if (HasUncheckedTraining()) unverified_steps_id_ = environment_.DrawRandomBits() | 1;
+  suspicion_ = {HasUncheckedTraining(), GetScannedVersion(),
+                std::max(progress_->inherited_checkpoint_version, GetScrubbedCheckpointVersion())};
   training_version_.reset();
   environment_.Log(runtime::Severity::kWarning,
-                   fmt::format("discarding a corrupt replica: {}", GetMessage(error)));
-  checkpoints_.WithdrawAfter(partition_, std::max(progress_->inherited_checkpoint_version,
-                                                  GetScrubbedCheckpointVersion()));
+                   fmt::format("found a memory error: {}", GetMessage(error)));
+}
+
+void Scrubber::FinishRepair(const Status& status) {
+  const Suspicion suspicion = *std::exchange(suspicion_, std::nullopt);
+  if (status.ok()) return;
+  if (suspicion.has_trained) unverified_steps_id_ = environment_.DrawRandomBits() | 1;
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("discarding a corrupt replica: {}", GetMessage(status)));
+  checkpoints_.WithdrawAfter(partition_, suspicion.intact_checkpoint_version);
 }
 
 void Scrubber::HandleCorruption(const Status& error) {
   RecordCorruption(error);
-  discard_replica_();
+  repair_replica_();
   NEUROCUT_CHECK(!replica_.is_open() && !progress_);
 }
 

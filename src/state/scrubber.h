@@ -15,9 +15,10 @@ namespace neurocut::state {
 // with their hashes, and then each range of cells with its committed digest.
 class Scrubber {
  public:
-  // The reference arguments must outlive this object. `discard_replica` must close the replica.
+  // The reference arguments must outlive this object. `repair_replica` must close the replica, and
+  // lead to a call of FinishRepair.
   Scrubber(runtime::Environment& environment, Replica& replica, CheckpointStore& checkpoints,
-           const CheckpointWriter& writer, std::function<void()> discard_replica);
+           const CheckpointWriter& writer, std::function<void()> repair_replica);
 
   uint64_t corruption_count() const { return corruption_count_; }
   // All memory has been checked since it wrote, or was loaded from, the checkpoint of this version.
@@ -32,11 +33,13 @@ class Scrubber {
   void ObserveTrainingPass(Version base_version);
   void HandleDesiredState(const wire::DesiredState& desired_state);
   // Returns true if no training pass has read the memory since its last clean scan, so that it may
-  // be overwritten. Otherwise computes a slice without pacing, which may discard the replica.
+  // be overwritten. Otherwise computes a slice without pacing, which may close the replica.
   bool CheckBeforeOverwrite();
   // Checks the range without pacing, unless an earlier request is still being served.
   void HandleRequest(const wire::ScrubRequest& request);
   TimePoint Advance();
+  // An OK `status` shows that no step and no checkpoint has used the corrupt memory.
+  void FinishRepair(const Status& status);
   // Call before the replica closes. Blocks for the rest of a scan unless CheckBeforeOverwrite has
   // returned true.
   void Reset();
@@ -65,6 +68,13 @@ class Scrubber {
     TimePoint next_slice_time = kDistantPast;
   };
 
+  // What a memory error may have affected, until its repair has succeeded or failed.
+  struct Suspicion {
+    bool has_trained = false;
+    Version scrubbed_state_version;
+    Version intact_checkpoint_version;
+  };
+
   void InitializeProgress();
   // Marks the files of snapshot_versions_ that the replica has been scrubbed since, and returns
   // false if it has written any other.
@@ -86,10 +96,11 @@ class Scrubber {
   Replica& replica_;
   CheckpointStore& checkpoints_;
   const CheckpointWriter& writer_;
-  std::function<void()> discard_replica_;
+  std::function<void()> repair_replica_;
   const PartitionId partition_;
   std::optional<Progress> progress_;
   std::optional<RangeCheck> requested_check_;
+  std::optional<Suspicion> suspicion_;
   // The base of the replica's last training pass, until a whole scan has passed outside the view.
   std::optional<Version> training_version_;
   bool may_train_ = false;       // False from a desired state that says "not in the view".

@@ -17,7 +17,6 @@ constexpr uint32_t kRemoteReplyBytes = 512 << 10;
 constexpr size_t kMaxSourceCount = 3;
 constexpr int kReadersPerSource = 2;
 constexpr uint64_t kMaxRangeCount = 64;
-constexpr uint64_t kMinCursorsPerRange = 16;
 
 }  // namespace
 
@@ -28,7 +27,7 @@ StateFetcher::StateFetcher(runtime::Environment& environment, Options options)
     NEUROCUT_CHECK(options_.sources.size() == 1 && options_.state);
     unassigned_ranges_.push_back({0, UINT64_MAX});
   } else {
-    const uint64_t size = std::max(kMinCursorsPerRange, options_.end_cursor / kMaxRangeCount + 1);
+    const uint64_t size = options_.end_cursor / kMaxRangeCount + 1;
     for (uint64_t begin = 0; begin == 0 || begin < options_.end_cursor; begin += size) {
       unassigned_ranges_.push_back({begin, std::min(begin + size, options_.end_cursor)});
     }

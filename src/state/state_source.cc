@@ -1,5 +1,6 @@
 #include "state/state_source.h"
 
+#include "engine/memory_repair.h"
 #include "state/step_messages.h"
 
 namespace neurocut::state {
@@ -67,15 +68,22 @@ void StateSource::HandleStateTransferRequest(NodeId reader,
     leases_.erase(reader);
   } else if (state) {
     const engine::Partition& partition = replica_.partition();
-    engine::StateChunk chunk = partition.ReadStateChunk(
-        state->version(), engine::ChunkScope::kSinceLoad, request.cursor(),
- {.end_cursor = request.has_end_cursor() ? request.end_cursor() : UINT64_MAX});
-    if (partition.is_corrupt()) return environment_.Send(reader, message);
+    if (request.has_lines()) {
+      const auto& indices = request.lines().indices();
+      reply.set_lines(engine::CopyLines(partition.OpenLines(state->version()),
+                                        {indices.data(), static_cast<size_t>(indices.size())})
+                          .value_or(""));
+    } else {
+      engine::StateChunk chunk = partition.ReadStateChunk(
+          state->version(), engine::ChunkScope::kSinceLoad, request.cursor(),
+          {.end_cursor = request.has_end_cursor() ? request.end_cursor() : UINT64_MAX});
+      if (partition.is_corrupt()) return environment_.Send(reader, message);
+      reply.set_chunk(std::move(chunk.bytes));
+      reply.set_next_cursor(chunk.next_cursor);
+      reply.set_is_last(chunk.is_last);
+    }
     *reply.mutable_state() = state->id;
     reply.set_digest(state->digest);
-    reply.set_chunk(std::move(chunk.bytes));
-    reply.set_next_cursor(chunk.next_cursor);
-    reply.set_is_last(chunk.is_last);
     const Duration digest_time =
         static_cast<int64_t>(partition.connection_count()) * kDigestTimePerConnection;
     leases_[reader] = {std::move(state),

@@ -166,17 +166,34 @@ void Synchronizer::LoadInitialNetwork() {
   StartLoading();
 }
 
-void Synchronizer::StartLoading() {
+void Synchronizer::Suspend() {
+  exports_.DiscardLeases();
+  ReleaseReplica();
+  is_job_running_ = true;
+}
+
+void Synchronizer::Resume(std::unique_ptr<engine::Partition> corrupt_partition) {
+  is_job_running_ = false;
+  retry_time_ = kDistantPast;
+  unfinished_partition_ = std::move(corrupt_partition);
+  if (unfinished_partition_) return LoadInitialNetwork();
+  desired_state_.reset();  // It may be as old as the repair.
+  report_progress_();
+}
+
+void Synchronizer::ReleaseReplica() {
   release_replica_();
   export_scanner_.reset();
-  if (replica_.is_open()) {
-    unfinished_partition_ = replica_.Close();
-    may_resume_ = false;
-  }
+  if (replica_.is_open()) may_resume_ = false;
   transfer_.reset();
   probe_.reset();
   fetcher_.Reset();
   has_been_current_ = false;
+}
+
+void Synchronizer::StartLoading() {
+  ReleaseReplica();
+  if (replica_.is_open()) unfinished_partition_ = replica_.Close();
   is_job_running_ = true;
   const runtime::Topology& topology = environment_.topology();
   runtime::RunJobWithResult(

@@ -48,6 +48,10 @@ class Synchronizer {
   // Closes the replica, frees its memory and starts again. No job may be running, and none is while
   // the replica is open.
   void LoadInitialNetwork();
+  // Releases the open replica, for a MemoryRepairer, and does nothing until Resume.
+  void Suspend();
+  // `corrupt_partition` is null if the replica is open again.
+  void Resume(std::unique_ptr<engine::Partition> corrupt_partition);
 
  private:
   struct LoadedPartition {
@@ -55,6 +59,7 @@ class Synchronizer {
     std::vector<model::Digest> range_digests;
   };
 
+  void ReleaseReplica();
   // LoadInitialNetwork, without discarding the leases of exports.
   void StartLoading();
   // Returns false if it must be called again at once, to continue the check of the replica.
@@ -92,7 +97,7 @@ class Synchronizer {
 
   DeltaFetcher fetcher_;
   std::optional<wire::DesiredState> desired_state_;
-  bool is_job_running_ = false;
+  bool is_job_running_ = false;  // Also from Suspend to Resume.
   // The partition while the replica is closed and no job has it. It may mix several versions.
   std::unique_ptr<engine::Partition> unfinished_partition_;
   // No parameter in unfinished_partition_ is newer. A transfer of this version or a later one

@@ -15,6 +15,8 @@ void RunTransfer(
     const LogRecorder log(run.cluster);
     run.cluster.Kill(kServer, Crash::kPower, 5s);
     run.cluster.GetMachine(kServer).disk.RestoreImage({});
+    // Every peer has reported a working link by the end of the load.
+    run.cluster.GetMachine(kServer).compute_resume_time = run.scheduler.now() + 7s;
     run.scheduler.RunFor(4900ms);
     run.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
       return receiver != kServer || message.state_transfer_reply().chunk().size() <= 1 ||
@@ -55,6 +57,7 @@ TEST_P(FailedSourceTest, OtherPeersTakeOverItsRanges) {
     reply.clear_state();
     return GetParam();
   });
+  EXPECT_EQ(sources.size(), 3);
   EXPECT_EQ(versions.size(), 1);
 }
 

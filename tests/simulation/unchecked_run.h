@@ -8,7 +8,8 @@
 
 namespace neurocut::simulation {
 
-inline constexpr std::string_view kDetectionMessage = "discarding a corrupt replica";
+inline constexpr std::string_view kDetectionMessage = "found a memory error";
+inline constexpr std::string_view kRepairMessage = "repaired version";
 inline constexpr std::string_view kSuspicionMessage = "has trained with corrupt memory";
 inline constexpr std::string_view kRecoveryMessage = "recovering version";
 inline constexpr std::string_view kDivergenceMessage = "recomputing the later versions";

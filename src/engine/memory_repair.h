@@ -1,0 +1,32 @@
+// Repairs the memory errors that checksums expose. Every read verifies its checksum, so such an
+// error has reached no score and no step. Only the digests can show that there is no other error.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/thread_pool.h"
+#include "engine/cell_store.h"
+#include "engine/line_reader.h"
+
+namespace neurocut::engine {
+
+// Reading this many lines of an old version takes a few milliseconds.
+inline constexpr size_t kMaxRepairedLineCount = 4096;
+
+// The lines that do not match their checksums, ascending. Fails with kDataLoss if there are more
+// than kMaxRepairedLineCount.
+StatusOr<std::vector<LineIndex>> FindDamagedLines(const CellStore& store, ThreadPool& threads);
+
+// The content of those lines on an intact replica. Fails with kInvalidArgument if `indices` cannot
+// be a result of FindDamagedLines, and with kDataLoss if this replica is corrupt too.
+StatusOr<std::string> CopyLines(const CellLineReader& reader, std::span<const LineIndex> indices);
+
+// Overwrites the lines `indices` with `copies`, their result of CopyLines, and corrects single bit
+// errors in the indices of `store`. Fails with kDataLoss if an index has any other error.
+Status RepairStore(CellStore& store, std::span<const LineIndex> indices, std::string_view copies);
+
+}  // namespace neurocut::engine

@@ -1,0 +1,120 @@
+// A server repairs, in place, the memory errors that its checksums expose.
+#include "tests/simulation/unchecked_run.h"
+
+namespace neurocut::simulation {
+namespace {
+
+constexpr std::string_view kDiscardMessage = "discarding a corrupt replica";
+
+void FlipBit(std::string_view bytes, size_t offset) { const_cast<char&>(bytes[offset]) ^= 0x40; }
+
+engine::CellLine& GetBiasLine(engine::CellStore& store) {
+  return store.lines[store.GetNeuronCell(store.first_hidden_neuron()) / engine::kCellsPerLine];
+}
+
+constexpr void (*kErrors[])(engine::CellStore&) = {
+    [](engine::CellStore& store) { FlipBit(ViewBytes(GetBiasLine(store).values), 2); },
+    [](engine::CellStore& store) { FlipBit(ViewBytes(store.lines[0].key_words), 0); },
+    [](engine::CellStore& store) { FlipBit(ViewBytes(store.write_counts.span()), 0); },
+    [](engine::CellStore& store) { GetBiasLine(store) = store.lines[0] = {}; },
+    [](engine::CellStore& store) { FlipBit(store.sources.ListArrays()[2], 4); },
+    [](engine::CellStore& store) { FlipBit(store.inputs.bytes(), 0); },
+};
+
+// Returns a server that has just computed a training pass.
+NodeId FindTrainer(Simulation& run) {
+  std::optional<NodeId> trainer;
+  run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+    if (message.has_stage_request() && message.stage_request().pass_class() == wire::TRAINING) {
+      trainer = receiver;
+    }
+    return true;
+  });
+  EXPECT_TRUE(run.scheduler.RunUntil([&] { return trainer.has_value(); }, 5s));
+  run.cluster.set_interceptor(nullptr);
+  return trainer.value_or(NodeId(0));
+}
+
+// (index in kErrors, replica_count).
+class MemoryRepairTest : public testing::TestWithParam<std::tuple<size_t, uint32_t>> {};
+
+// The HistoryChecker compares every score and every committed digest with the reference's.
+TEST_P(MemoryRepairTest, ErrorOnATrainerNeedsNoReplayAndNoTransfer) {
+  const auto [error_index, replica_count] = GetParam();
+  const auto scenario = [&](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    for (const NodeId server : run.cluster.topology().ListGroupMembers(PartitionId(0))) {
+      kErrors[error_index](GetStore(run.cluster, server));
+      run.scheduler.RunFor(1100ms);
+      run.ExpectProgress();
+      EXPECT_EQ(log.CountLines(kRepairMessage), server.value() + 1);
+    }
+    for (const auto text : {kDiscardMessage, kSuspicionMessage, kRecoveryMessage}) {
+      EXPECT_EQ(log.CountLines(text), 0) << text;
+    }
+    EXPECT_EQ(log.CountLines("copied version"), 0);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
+    run.LoseAllPower(100ms);
+  };
+  RunScenario({.partition_count = 1, .replica_count = replica_count}, scenario, 1,
+              MakeSmallDenseModel);
+}
+
+INSTANTIATE_TEST_SUITE_P(Errors, MemoryRepairTest,
+                         testing::Combine(testing::Range<size_t>(0, std::size(kErrors)),
+                                          testing::Values(2U, 3U)));
+
+TEST(SlowRepairTest, PeersKeepTheStateAndTheFallbackWaits) {
+  const auto scenario = [](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    const NodeId server = FindTrainer(run);
+    const Duration duration = 2 * run.cluster.tuning().storage.state_retention_duration;
+    run.cluster.GetMachine(server).compute_resume_time = run.scheduler.now() + duration;
+    kErrors[0](GetStore(run.cluster, server));
+    ASSERT_TRUE(run.scheduler.RunUntil([&] { return log.CountLines(kDetectionMessage) != 0; }, 2s));
+    const uint64_t version = run.cluster.decision().record().version();
+    run.scheduler.RunFor(duration - 2s);
+    EXPECT_LE(run.cluster.decision().record().previous_checkpoint().state().version(), version);
+    run.ExpectHealth();
+    EXPECT_EQ(log.CountLines(kRepairMessage), 1);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+  };
+  RunScenario({.partition_count = 1, .checkpoint_interval = 200ms}, scenario, 1,
+              MakeSmallDenseModel);
+}
+
+// The parameter is whether the lines arrive with a wrong value, instead of not at all.
+class FailedRepairTest : public testing::TestWithParam<bool> {};
+
+TEST_P(FailedRepairTest, ReplicaIsReplaced) {
+  const auto scenario = [](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
+      if (message.state_transfer_reply().lines().empty()) return true;
+      message.mutable_state_transfer_reply()->mutable_lines()->end()[-4] ^= 1;
+      return GetParam();
+    });
+    kErrors[0](GetStore(run.cluster, NodeId(2)));
+    run.scheduler.RunFor(5s);
+    run.ExpectHealth();
+    EXPECT_EQ(log.CountLines(kRepairMessage), 0);
+    EXPECT_EQ(log.CountLines(kDiscardMessage), 1);
+  };
+  RunScenario({.partition_count = 1}, scenario, 1, MakeSmallDenseModel);
+}
+
+INSTANTIATE_TEST_SUITE_P(Replies, FailedRepairTest, testing::Bool());
+
+TEST(UncoveredErrorTest, RepairOfAnotherLineDoesNotHideItsWrongGradients) {
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 1});
+  kErrors[1](GetStore(run.cluster, CommitWrongStep(run)));
+  const size_t repair_count = run.log.CountLines(kRepairMessage);
+  run.scheduler.RunFor(15s);
+  EXPECT_EQ(run.log.CountLines(kRepairMessage), repair_count);
+  EXPECT_TRUE(run.HasReferenceDigest());
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
