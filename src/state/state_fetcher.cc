@@ -146,7 +146,9 @@ void StateFetcher::RenewLeases() {
   for (const NodeId source : options_.sources) {
     const auto reader = std::ranges::find(readers_, source, &Reader::source);
     if (reader == readers_.end()) continue;
-    environment_.Send(source, MakeRequest(*reader, {options_.end_cursor, options_.end_cursor}));
+    wire::Envelope message = MakeRequest(*reader, {});
+    message.mutable_state_transfer_request()->mutable_lines();  // Asks for no data.
+    environment_.Send(source, message);
   }
 }
 
