@@ -106,7 +106,7 @@ class Partition {
   // by CutIncrement during a kSinceLastCut transfer. The chunks may hold more parameters than
   // `scope` asks for. The chunk is invalid if is_corrupt() afterward.
   StateChunk ReadStateChunk(Version version, ChunkScope scope, uint64_t cursor,
- const ChunkOptions& options = {}) const;
+                            const ChunkOptions& options = {}) const;
   // Overwrites parameters; no version is readable until FinishRestore. Fails, changing nothing,
   // on a malformed chunk.
   Status RestoreStateChunk(std::string_view bytes);

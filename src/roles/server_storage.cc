@@ -27,7 +27,7 @@ ServerStorage::ServerStorage(runtime::Environment& environment, const model::Net
       rollback_(environment, network, replica, callbacks.request_status),
       scrubber_(environment, replica, checkpoint_store_, checkpoint_writer_,
                 [this] { StartRepair(); }),
- repairer_(environment, replica, std::bind_front(&ServerStorage::FinishRepair, this)) {}
+      repairer_(environment, replica, std::bind_front(&ServerStorage::FinishRepair, this)) {}
 
 void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
   switch (message.body_case()) {

@@ -224,7 +224,7 @@ void CheckpointStore::HandleStateTransferRequest(NodeId reader,
           reply.set_digest(newest.digest());
           reply.set_is_unscrubbed(!markers_.IsScrubbed(newest));
           reply.set_chunk(std::move(chunk->bytes));
- for (std::string& bytes : chunk->later_chunks) reply.add_later_chunks(std::move(bytes));
+          for (std::string& bytes : chunk->later_chunks) reply.add_later_chunks(std::move(bytes));
           reply.set_next_cursor((file_index + (ends_file ? 1 : 0)) << kOffsetBits |
                                 chunk->next_offset);
           reply.set_is_last(ends_file && GetKey(header) == GetKey(newest));
@@ -258,8 +258,9 @@ void CheckpointStore::RetryFailedRead(File& file) {
         directory.EvictFile(name);
         ASSIGN_OR_RETURN(const auto header, storage::ReadCheckpointHeader(directory, name));
         File result{file.is_header_partial ? header.first : file.header};
-        RETURN_IF_ERROR(
-            storage::ReadCheckpointChunk(directory, result.header, *file.failed_offset, kMaxReplyBytes).status());
+        RETURN_IF_ERROR(storage::ReadCheckpointChunk(directory, result.header, *file.failed_offset,
+                                                     kMaxReplyBytes)
+                            .status());
         ASSIGN_OR_RETURN(result.byte_count, directory.GetFileSize(name));
         return result;
       },
@@ -388,7 +389,7 @@ void CheckpointStore::RemoveUnneededFiles() {
   std::set<Key> needed;
   if (resume_version_) {
     AddNeededFiles({environment_.topology().GetPartition(environment_.self()), *resume_version_},
-                 needed);
+                   needed);
   }
   for (const auto& [key, file] : files_) {
     if (IsNeeded(key.second)) AddNeededFiles(key, needed);

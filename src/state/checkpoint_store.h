@@ -94,7 +94,8 @@ class CheckpointStore {
   void HandleReadError(const wire::CheckpointHeader& header, uint64_t offset, const Status& error);
   void ReportDamage(const Status& error);
   void RetryFailedRead(File& file);
-  // Adds the file `key` and every file that its checkpoint may need, whether or not they are offered.
+  // Adds the file `key` and every file that its checkpoint may need, whether or not they are
+  // offered.
   void AddNeededFiles(Key key, std::set<Key>& keys) const;
   void RemoveUnneededFiles();
   void DiscardStream(uint64_t stream_id);

@@ -53,9 +53,9 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
   const NodeId self = environment_.self();
   if (stream_ && stream_->request.state->id.version() >= target.version()) return;
   if (last_file_ && (target.version() < last_file_->state.version() ||
-                 (target == last_file_->state &&
-                  environment_.GetTime() <
-                      last_file_->end_time + environment_.tuning().GetPropagationTimeout()))) {
+                     (target == last_file_->state &&
+                      environment_.GetTime() <
+                          last_file_->end_time + environment_.tuning().GetPropagationTimeout()))) {
     return;
   }
   replica_.CommitThrough(CommittedStateId(target));
@@ -150,7 +150,8 @@ bool CheckpointWriter::IsLastFileStoredOn(const std::vector<NodeId>& checkpoint_
 
 bool CheckpointWriter::HasOwnCheckpoint(const Request& request) const {
   const wire::StateId& state = request.state->id;
-  if (last_file_ && last_file_->state == state) return IsLastFileStoredOn(request.checkpoint_replicas);
+  if (last_file_ && last_file_->state == state)
+    return IsLastFileStoredOn(request.checkpoint_replicas);
   return request.state->is_from_local_checkpoint &&
          store_.Holds(environment_.topology().GetPartition(environment_.self()), state);
 }
@@ -168,8 +169,8 @@ void CheckpointWriter::AdoptLoadedFile() {
 void CheckpointWriter::StartStream() {
   if (loaded_file_) last_file_ = std::exchange(loaded_file_, std::nullopt);
   stream_.emplace(Stream{.id = environment_.DrawRandomBits(),
-             .request = *std::exchange(request_, {}),
-             .start_time = environment_.GetTime()});
+                         .request = *std::exchange(request_, {}),
+                         .start_time = environment_.GetTime()});
   if (IsLastFileStoredOn(stream_->request.checkpoint_replicas) &&
       last_file_->state.version() < stream_->request.state->id.version()) {
     stream_->parent = last_file_->state;

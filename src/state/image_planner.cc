@@ -24,8 +24,8 @@ ImagePlanner::ImagePlanner(const engine::DirtyCells& dirty_cells,
   image_.set_end(begin);
   image_.set_word_count(word_count);
   // An image does not wrap around.
-  max_end_ = begin + std::clamp<uint64_t>(word_count / kMinFileCount, 1,
-                                          word_count - begin % word_count);
+  max_end_ =
+      begin + std::clamp<uint64_t>(word_count / kMinFileCount, 1, word_count - begin % word_count);
   min_end_ = std::min(max_end_, begin + (word_count + kMaxFileCount - 1) / kMaxFileCount);
 }
 

@@ -17,7 +17,8 @@ Status RepairAndVerify(engine::Partition& partition, std::span<const engine::Lin
                        size_t thread_count) {
   RETURN_IF_ERROR(partition.RepairMemory(indices, copies));
   ThreadPool threads(thread_count);
-  const std::vector<model::Digest> digests = engine::ComputeRangeDigests(partition.store(), threads);
+  const std::vector<model::Digest> digests =
+      engine::ComputeRangeDigests(partition.store(), threads);
   const auto mismatch = std::ranges::mismatch(digests, expected_digests).in1;
   if (mismatch == digests.end()) return OkStatus();
   return MakeError(StatusCode::kDataLoss, "cell range {} has an error that its checksums miss",
@@ -37,7 +38,8 @@ void MemoryRepairer::HandleDesiredState(const wire::DesiredState& desired_state)
 
 void MemoryRepairer::Start() {
   NEUROCUT_CHECK(!repair_);
-  repair_.emplace(Repair{.state = *replica_.newest(), .transfer_id = environment_.DrawRandomBits()});
+  repair_.emplace(
+      Repair{.state = *replica_.newest(), .transfer_id = environment_.DrawRandomBits()});
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kCompute,
       [partition = replica_.Close(), thread_count = replica_.threads().thread_count()]() mutable {
@@ -95,8 +97,9 @@ void MemoryRepairer::StartVerification(std::string copies) {
   const size_t line_count = repair_->missing_lines.size();
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kCompute,
-      [partition = std::move(repair_->partition), indices = std::exchange(repair_->missing_lines, {}),
-       copies = std::move(copies), digests = repair_->state.range_digests,
+      [partition = std::move(repair_->partition),
+       indices = std::exchange(repair_->missing_lines, {}), copies = std::move(copies),
+       digests = repair_->state.range_digests,
        thread_count = replica_.threads().thread_count()]() mutable {
         Status status = RepairAndVerify(*partition, indices, copies, digests, thread_count);
         return std::pair(std::move(partition), std::move(status));

@@ -104,9 +104,9 @@ void Scrubber::Reset() {
   while (HasUncheckedTraining()) {
     InitializeProgress();
     if (const Status status = ComputePacedSlice(); !status.ok()) {
- RecordCorruption(status);
- FinishRepair(absl::AbortedError("its memory is about to be replaced"));
-}
+      RecordCorruption(status);
+      FinishRepair(absl::AbortedError("its memory is about to be replaced"));
+    }
   }
   idle_check_count_ = 0;
   progress_.reset();

@@ -375,9 +375,8 @@ void Synchronizer::VerifyTransfer() {
         if (const model::Digest digest = engine::SumDigests(restored.range_digests);
             digest != state.digest) {
           return RejectCopy(
-              *transfer,
-              MakeError(StatusCode::kDataLoss, "its digest is {:016x}, expected {:016x}", digest,
-                        state.digest));
+              *transfer, MakeError(StatusCode::kDataLoss, "its digest is {:016x}, expected {:016x}",
+                                   digest, state.digest));
         }
         environment_.Log(runtime::Severity::kInfo,
                          fmt::format("copied version {} from {}", state.id.version(),

@@ -55,7 +55,8 @@ StatusOr<std::pair<wire::CheckpointHeader, uint64_t>> ReadCheckpointHeader(
   if (block.type != BlockType::kCheckpointHeader || !header.ParseFromString(block.payload) ||
       GetCheckpointName(header) != name ||
       (header.has_parent() && header.parent().version() >= header.state().version()) ||
- (header.has_image() && (header.image().word_count() == 0 || header.image().begin() > header.image().end()))) {
+      (header.has_image() &&
+       (header.image().word_count() == 0 || header.image().begin() > header.image().end()))) {
     return MakeError(StatusCode::kDataLoss, "{} does not hold the checkpoint that it is named for",
                      name);
   }

@@ -143,7 +143,8 @@ TEST_F(CheckpointStoreTest, EarlierFilesAreRemovedOnceTheImagesCoverEveryCell) {
 }
 
 TEST_F(CheckpointStoreTest, MissingImageWithdrawsOnlyTheCheckpointsThatNeedIt) {
-  for (uint64_t index = 0; index < 5; ++index) WriteImage(40 + 10 * index, 3 * index, 3 * index + 3);
+  for (uint64_t index = 0; index < 5; ++index)
+    WriteImage(40 + 10 * index, 3 * index, 3 * index + 3);
   ASSERT_TRUE(disk_.RemoveFile(GetName(50)).ok());
   Restart();
   EXPECT_THAT(ListOfferedVersions(), ElementsAre(10, 20, 30, 40, 70, 80));
