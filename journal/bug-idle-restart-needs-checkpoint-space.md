@@ -15,6 +15,6 @@ Found by a model testing the fix of [the corrupt copy of a snapshot](bug-corrupt
 **A second case.** With 3 partitions of 1 replica, a remote replica that was down for 6 s still needed that space. The writer had sent a new file to a substitute, so the returned server's copy had another stream id and was replaced.
 It is now replaced only once running servers no longer have the writer's file in two domains. `IdleRestartOfARemoteReplicaNeedsNoSpaceForACheckpoint` fails without that.
 
-**Still open.** A model testing that fix found that the space is still needed if the idle state is a snapshot. The server repeats failing writes, and alternates between `lagging` and `healthy`. No data is lost.
-From the code, `CopyPlanner` deletes the substitute's copy as surplus. Keeping that copy while the regular holders of the target have different streams was tried.
-`KnownIssueTest.IdleRestartAfterASnapshotNeedsSpaceForACheckpoint` had the same 5 write errors with it, so it was reverted.
+**A third case.** If the idle state was a snapshot, the server repeated failing writes, and alternated between `lagging` and `healthy`. Keeping the substitute's copy while the regular holders have different streams changed nothing at first.
+A trace showed a second cause. The returned server reported its copy 100 ms before its links counted as working, so it was no remote replica yet. `CopyPlanner` had it delete that copy as surplus, and then copy it again.
+A server now deletes a surplus copy only while it reaches the remaining holders and is not chosen as a remote replica. `IdleRestartAfterASnapshotNeedsNoSpaceForACheckpoint` passes with both changes.

@@ -44,13 +44,14 @@ void CopyPlanner::CheckNextState(const wire::AdminState& state, const wire::Reco
   const bool is_snapshot = std::ranges::find(states, next) != states.end() - 1;
   const auto holders = reports_.ListCheckpointReplicas(next);
   for (PartitionId partition; partition.value() < holders.size(); partition = partition.GetNext()) {
-    PlanCopies(partition, next, holders[partition.value()], is_snapshot);
+    PlanCopies(partition, next, holders[partition.value()], is_snapshot,
+ /*is_newest=*/next == head.checkpoint().state());
     if (is_snapshot) PlanUnscrubbedCopies(partition, next, holders[partition.value()]);
   }
 }
 
 void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
-                             const std::vector<NodeId>& holders, bool is_snapshot) {
+                             const std::vector<NodeId>& holders, bool is_snapshot, bool is_newest) {
   // The fallback is soon replaced, so it gets only the copies that a complete checkpoint needs.
   if (!is_snapshot && inventory_.SpansRequiredDomains(holders)) return;
   const std::vector<NodeId> servers = checkpoints_.ListCheckpointReplicas(partition);
@@ -65,6 +66,8 @@ void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
   }
   if (regular_holders.size() >= servers.size() &&
       inventory_.SpansRequiredDomains(regular_holders)) {
+    // The writer would otherwise have to replace a remote copy that missed its last file.
+    if (is_newest && !HaveWritersFile(partition, state, regular_holders)) return;
     for (const NodeId server : stand_ins) {
       surplus_copies_[server].push_back(MakeLocation(partition, state, regular_holders));
     }
@@ -77,6 +80,20 @@ void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
       missing_copies_[server].push_back(MakeLocation(partition, state, sources));
     }
   }
+}
+
+bool CopyPlanner::HaveWritersFile(PartitionId partition, const wire::StateId& state,
+                                  const std::vector<NodeId>& holders) const {
+  const auto get_stream_id = [&](NodeId holder) {
+    const wire::HeldCheckpoint* copy = inventory_.FindCopy(holder, partition, state);
+    return copy == nullptr ? 0 : copy->stream_id();
+  };
+  return std::ranges::all_of(holders, [&](NodeId holder) {
+    return std::ranges::any_of(holders, [&](NodeId writer) {
+      return topology_.GetPartition(writer) == partition &&
+             get_stream_id(writer) == get_stream_id(holder);
+    });
+  });
 }
 
 std::vector<NodeId> CopyPlanner::ChooseSources(NodeId server, PartitionId partition,
@@ -144,10 +161,15 @@ void CopyPlanner::FillDesiredState(NodeId server, wire::DesiredState& desired_st
   if (found == surplus_copies_.end()) return;
   for (const wire::CheckpointLocation& copy : found->second) {
     const auto remains = [&](uint32_t source) {
-      return find_copy(NodeId(source), copy) != nullptr;
+      return find_copy(NodeId(source), copy) != nullptr &&
+             reports_.links().AreConnected(server, NodeId(source));
     };
-    if (std::ranges::all_of(copy.sources(), remains))
+    // A server that has just returned becomes a remote replica again once its links work.
+    if (std::ranges::all_of(copy.sources(), remains) &&
+        std::ranges::count(checkpoints_.ListCheckpointReplicas(PartitionId(copy.partition())),
+                           server) == 0) {
       *desired_state.mutable_storage()->add_surplus_snapshots() = copy;
+    }
   }
 }
 

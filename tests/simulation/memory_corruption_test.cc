@@ -466,10 +466,9 @@ TEST(MemoryCorruptionTest, IdleRestartOfARemoteReplicaNeedsNoSpaceForACheckpoint
   EXPECT_EQ(CountWriteErrorsAfterIdleRestart(run, NodeId(1), 6s), 0);
 }
 
-// Open bug: journal/bug-idle-restart-needs-checkpoint-space.md. Invert the test once it is fixed.
-TEST(KnownIssueTest, IdleRestartAfterASnapshotNeedsSpaceForACheckpoint) {
+TEST(MemoryCorruptionTest, IdleRestartAfterASnapshotNeedsNoSpaceForACheckpoint) {
   UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 3, .replica_count = 1});
-  EXPECT_GT(CountWriteErrorsAfterIdleRestart(run, NodeId(1), 6s, /*has_snapshot=*/true), 0);
+  EXPECT_EQ(CountWriteErrorsAfterIdleRestart(run, NodeId(1), 6s, /*has_snapshot=*/true), 0);
 }
 
 // The parameter is the server that loses its disk.
