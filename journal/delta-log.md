@@ -56,7 +56,4 @@ mostly on the node's thread, so a restart would take about 75 s, and an empty di
   It now remembers who refused, and waits one link timeout for the rest.
 - The file size did not follow the limit from the free space, so one file exceeded that limit.
 
-## Next
-
-An increment could also hold all changed cells of a few ranges, in rotation. The last N increments would then be a whole checkpoint, no full file would pin a
-version for minutes, and chunks of different ranges could load in parallel and from several peers. The log needs a sync before it can replace the increments.
+[Range images](range-images.md) have since replaced the full files, and made restarts faster.

@@ -50,7 +50,7 @@ def get_checkpoint_directory(cluster: Cluster, server: str) -> Path:
     return cluster.directory / "cluster/nodes" / server / "checkpoints"
 
 
-def age_cluster(cluster: Cluster, model: Path) -> None:
+def age_cluster(cluster: Cluster, model: Path, thread_count: int | None = None) -> None:
     with cluster.start_bench("--score-rate=10", "--train-rate=500", "--duration=1") as bench:
         bench.communicate()
     version: int = cluster.fetch_status()["version"]
@@ -59,7 +59,8 @@ def age_cluster(cluster: Cluster, model: Path) -> None:
     run_neurocut("down", "--data-dir", data_directory)
     directories = [get_checkpoint_directory(cluster, f"server-{index}") for index in range(3)]
     subprocess.run([ROOT / "build/bin/age_checkpoints", model, *directories], check=True)
-    run_neurocut("up", "--data-dir", data_directory, "--port=0", "--detach")
+    options = [f"--threads={thread_count}"] if thread_count else []
+    run_neurocut("up", "--data-dir", data_directory, "--port=0", "--detach", *options)
     wait_until(lambda: is_healthy(cluster))
 
 
@@ -118,12 +119,13 @@ def main() -> None:
     parser.add_argument("--load", type=float, default=1 / 40, help="a multiple of the base load")
     parser.add_argument("--duration", type=float, default=600, help="seconds without a fault")
     parser.add_argument("--pause", type=float, default=60, help="seconds")
+    parser.add_argument("--threads", type=int, help="of each node; by default as for neurocut up")
     arguments = parser.parse_args()
     with TemporaryDirectory() as model_directory:
         model = Path(model_directory, "model.toml")
         write_model(model, arguments.connections)
         with run_cluster(model, partition_count=1, replica_count=3) as cluster:
-            age_cluster(cluster, model)
+            age_cluster(cluster, model, arguments.threads)
             with cluster.start_bench(f"--load={arguments.load}", "--duration=80000") as bench:
                 try:
                     measure_checkpoints(cluster, arguments.duration)

@@ -45,7 +45,7 @@ void CopyPlanner::CheckNextState(const wire::AdminState& state, const wire::Reco
   const auto holders = reports_.ListCheckpointReplicas(next);
   for (PartitionId partition; partition.value() < holders.size(); partition = partition.GetNext()) {
     PlanCopies(partition, next, holders[partition.value()], is_snapshot,
- /*is_newest=*/next == head.checkpoint().state());
+               /*is_newest=*/next == head.checkpoint().state());
     if (is_snapshot) PlanUnscrubbedCopies(partition, next, holders[partition.value()]);
   }
 }

@@ -42,7 +42,7 @@ class CopyPlanner {
                   const std::vector<NodeId>& holders, bool is_snapshot, bool is_newest);
   // Whether each of `holders` has the same file as one of them that is in the partition's group.
   bool HaveWritersFile(PartitionId partition, const wire::StateId& state,
- const std::vector<NodeId>& holders) const;
+                       const std::vector<NodeId>& holders) const;
   void PlanUnscrubbedCopies(PartitionId partition, const wire::StateId& state,
                             const std::vector<NodeId>& holders);
   // The members of `holders` that `server` can copy from: the scrubbed ones, if there are any.
