@@ -163,6 +163,17 @@ StatusOr<pid_t> Supervisor::SpawnNode(const cluster::NodeConfig& node) const {
   return pid;
 }
 
+// A server takes a core while it loads, so a large growth would starve the serving nodes.
+bool Supervisor::MayStartJoiningServer() const {
+  const size_t count =
+      std::ranges::count_if(cluster_.config.nodes, [this](const cluster::NodeConfig& node) {
+        const auto child = children_.find(node.name);
+        return node.state == runtime::NodeState::kJoining && child != children_.end() &&
+               child->second.pid != 0;
+      });
+  return count < std::max<size_t>(1, CountAvailableCores() / 2);
+}
+
 // In reverse order, so that the controllers elect a coordinator while the servers are starting.
 void Supervisor::StartDueNodes() {
   for (const cluster::NodeConfig& node : cluster_.config.ListPresentNodes() | std::views::reverse) {
@@ -170,6 +181,10 @@ void Supervisor::StartDueNodes() {
     const TimePoint now = BootClock::now();
     if (child.pid != 0 && now - child.start_time > kStableRunDuration) child.failure_count = 0;
     if (child.pid != 0 || now < child.restart_time || !ShouldRun(node.name)) continue;
+    if (node.role == runtime::Role::kServer && node.state == runtime::NodeState::kJoining &&
+        !MayStartJoiningServer()) {
+      continue;
+    }
     const StatusOr<pid_t> pid = SpawnNode(node);
     if (!pid.ok()) {
       ScheduleRestart(node.name, fmt::format("did not start: {}", GetMessage(pid.status())), true);

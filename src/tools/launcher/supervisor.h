@@ -46,6 +46,7 @@ class Supervisor {
   void RetireRemovedNodes();
   // False for a removed node and a drained gateway.
   bool ShouldRun(const std::string& name) const;
+  bool MayStartJoiningServer() const;
   void StartDueNodes();
   void ReapChildren();
   void ScheduleRestart(const std::string& name, const std::string& cause, bool is_failure);
