@@ -10,8 +10,9 @@
 
 namespace neurocut::runtime {
 
-// Of all changes since the first configuration. Handshakes and admin states contain them.
-inline constexpr size_t kMaxConfigurationBytes = 256 << 10;
+// Of all changes since the first configuration. It is what the largest admin state leaves of the
+// consensus register.
+inline constexpr size_t kMaxConfigurationBytes = 108 << 10;
 
 // Without the state and the change number.
 Member ReadMember(const wire::ConfiguredNode& node);

@@ -13,6 +13,8 @@ namespace {
 
 using Request = wire::AdminRequest;
 
+constexpr size_t kMaxDescriptionBytes = 256;  // Retained actions must fit the consensus register.
+
 wire::Record MakeSnapshotRecord(const wire::Record& record) {
   wire::Record snapshot;
   snapshot.set_version(record.version());
@@ -367,7 +369,7 @@ Status Administrator::ChangeNodes(const Request& request, wire::AdminAction& act
                        ? reconfigurator_.automatic_configuration()
                        : reconfigurator_.PlanRequestedChange(request.change()));
   if (configuration.number() == record.configuration_number()) return OkStatus();
-  action.set_changed_nodes(DescribeLastChange(configuration));
+  action.set_changed_nodes(DescribeLastChange(configuration).substr(0, kMaxDescriptionBytes));
   record.set_configuration_number(configuration.number());
   *record.mutable_admin_state()->mutable_configuration() = std::move(configuration);
   return OkStatus();

@@ -157,7 +157,7 @@ void ConfigurationBuilder::AddNode(std::string name, runtime::Member member) {
 
 // Each node may yet change its state, which must never be refused for the size.
 Status ConfigurationBuilder::CheckLimits() const {
-  constexpr size_t kMaxNumberBytes = 20;  // Of an entry's header, state and change_number.
+  constexpr size_t kMaxNumberBytes = 12;  // Of an entry's header, state and change_number.
   size_t byte_count = 0;
   for (NodeId node; node.value() < next_.node_count(); node = node.GetNext()) {
     byte_count += runtime::DescribeNode(next_, node).ByteSizeLong() + kMaxNumberBytes;

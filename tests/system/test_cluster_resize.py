@@ -1,6 +1,8 @@
 """`neurocut cluster resize` on a running cluster of `neurocut up`."""
 
+import shutil
 import subprocess
+from pathlib import Path
 
 from harness.processes import build_command, get_error_output, run_neurocut, wait_until
 from harness.workload import PROBE_ROWS, make_batch
@@ -100,3 +102,59 @@ def test_committed_change_completes_after_the_command_and_the_cluster_are_killed
         resize_cluster(cluster)
         assert len(list_names(cluster, "server")) == server_count
         assert read_state(cluster) == state
+
+
+def test_malformed_changes_are_refused(start_cluster):
+    gateway = start_cluster(servers=2, replicas=2).get_gateway()
+    node = {"name": "server-2", "host": "127.0.0.1", "port": 1}
+    cases = [
+        ([], "must be an object"),
+        ({"other": 1}, "other"),
+        ({"removed_names": ["<b>"]}, "letters, digits"),
+        ({"added_nodes": [node | {"port": 70000}]}, "65535"),
+        ({"added_nodes": [node | {"partition": 1}]}, "the cluster chooses"),
+        ({"added_nodes": [node | {"is_gateway": True}]}, "http_port"),
+        ({"added_nodes": [node | {"host": "a.invalid"}]}, "not loopback"),
+    ]
+    for change, expected_message in cases:
+        action = {"action": "change_nodes", "request_id": "a", "seen_version": 0, "change": change}
+        response = gateway.send_request("/v1/admin/actions", action)
+        assert response.status_code == 400
+        assert expected_message in response.body["error"]["message"]
+    assert gateway.get_status()["configuration"] == 0
+
+
+def test_up_changes_counts_without_an_export_if_the_partitions_stay(start_cluster):
+    cluster = start_cluster(servers=2, replicas=2)
+    cluster.get_gateway().train_batch(make_batch(1))
+    cluster.run_client("snapshot", "create")
+    state = read_state(cluster)
+    for replica_count, gateway_count in [(3, 2), (2, 1)]:
+        cluster.stop()
+        cluster.start(replicas=replica_count, gateways=gateway_count)
+        assert len(list_names(cluster, "server")) == replica_count
+        assert len(cluster.list_urls()) == gateway_count
+        assert read_state(cluster) == state
+    assert cluster.get_gateway().get_status()["snapshots"] == 1
+
+
+def test_configuration_outlasts_an_accepted_loss_of_its_commit(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, replicas=2)
+    directories = [Path(node["data_dir"]) for node in cluster.list_nodes("controller")]
+    cluster.stop()
+    for directory in directories:
+        subprocess.run(["cp", "-a", "--sparse=always", directory, tmp_path], check=True)
+    cluster.start(replicas=3)
+    cluster.stop()
+    for directory in directories:
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / directory.name, directory)
+    cluster.start(accept_lost_commits=cluster.read_config()["cluster_id"])
+    gateway = cluster.get_gateway()
+
+    def is_committed():
+        return gateway.fetch_json("/v1/admin/state")["configuration"]["number"] == "2"
+
+    wait_until(is_committed, "the configuration is committed again")
+    gateway.train_batch(make_batch(1))
+    assert len(list_names(cluster, "server")) == 3

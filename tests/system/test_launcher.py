@@ -91,7 +91,7 @@ def test_up_refuses_a_running_directory_and_conflicting_options(
     assert f"running process {cluster.get_supervisor_pid()}" in get_error_output("up", **common)
     assert cluster.list_nodes() == pids
     cluster.stop()
-    conflicts = {"gateways": 2, "secure": True, "model": bench_model}
+    conflicts = {"secure": True, "model": bench_model}
     for name, value in conflicts.items():
         error_output = get_error_output("up", **common, **{name: value})
         assert f"--{name}" in error_output

@@ -64,7 +64,7 @@ def test_refused_or_killed_resize_leaves_the_old_cluster(start_cluster):
     check_state = train_and_stop(cluster)
     options = {"data_dir": cluster.directory, "replicas": 2}
     assert "multiple of 2" in get_error_output("up", servers=3, **options)
-    with subprocess.Popen(build_command("up", **options)) as process:
+    with subprocess.Popen(build_command("up", partitions=2, **options)) as process:
         try:
             wait_until((cluster.directory / "resize.partial/nodes.json").exists, "old nodes run")
         finally:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
-from harness.processes import get_error_output
+from harness.processes import get_error_output, run_neurocut
 
 ARCHIVES = sorted((Path(__file__).parent / "stored").glob("*.tar.xz"))
 assert ARCHIVES
@@ -62,6 +62,17 @@ def test_stored_cluster_is_rolled_back(stored_directory, manage_cluster, name):
     assert gateway.get_status()["digest"] != stored["digest"]
     cluster.run_client("rollback", to_version=stored["version"])
     check_model(cluster, stored_directory / f"{name}.json")
+
+
+def test_stored_cluster_is_served_by_added_servers(stored_directory, manage_cluster):
+    cluster = manage_cluster(Cluster(stored_directory / "imported"))
+    cluster.start()
+    names = [node["name"] for node in cluster.list_nodes("server")]
+    run_neurocut("cluster", "resize", data_dir=cluster.directory, servers=2 * len(names))
+    cluster.run_client("cluster", "remove", *names)
+    cluster.stop()
+    cluster.start()
+    check_model(cluster, stored_directory / "imported.json")
 
 
 @pytest.mark.parametrize(

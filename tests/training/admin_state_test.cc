@@ -4,6 +4,7 @@
 
 #include "consensus/register_client.h"
 #include "model/settings_checks.h"
+#include "runtime/configuration.h"
 #include "runtime/gateway_service.h"
 
 namespace neurocut::training {
@@ -51,7 +52,8 @@ TEST(AdminStateTest, RecordWithEverythingAtItsLimitFitsTheRegister) {
   action.set_unix_time_ms(INT64_MAX);
   action.set_error(std::string(kErrorBytes, 'x'));
   for (int count = 0; count <= kMaxRetainedActionCount; ++count) AppendAction(action, state);
-  EXPECT_LE(record.ByteSizeLong() + kOtherBytes, consensus::RegisterClient::kMaxValueBytes);
+  EXPECT_LE(record.ByteSizeLong() + runtime::kMaxConfigurationBytes + kOtherBytes,
+            consensus::RegisterClient::kMaxValueBytes);
 }
 
 }  // namespace

@@ -79,11 +79,6 @@ Status CheckCompatibility(const LocalClusterOptions& options, const LocalCluster
                      "recover that cluster, or choose another --data-dir",
                      option, cluster.paths.root.string(), stored);
   };
-  if (const uint32_t stored = config.CountNodes(runtime::Role::kGateway);
-      options.gateway_count.value_or(stored) != stored) {
-    return make_conflict(fmt::format("--gateways {}", options.gateway_count.value_or(stored)),
-                         std::to_string(stored));
-  }
   if (options.is_secure && !config.is_secure()) return make_conflict("--secure", "no credentials");
   if (!options.model) return OkStatus();
   ASSIGN_OR_RETURN(const auto installed, LoadStoredModel(cluster.paths, config));
@@ -249,7 +244,14 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
     RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config));
     if (options.accepted_cluster_id.empty()) RETURN_IF_ERROR(CheckDirectoryOrigins(cluster));
     ASSIGN_OR_RETURN(const auto placement, ChooseNewPlacement(options, cluster));
-    if (placement) RETURN_IF_ERROR(ResizeCluster(options, *placement, export_cluster, cluster));
+    if (placement && !options.replans && CanResizeOnline(*placement, cluster.config)) {
+      cluster.pending_counts.server_count = placement->CountServers();
+    } else if (placement) {
+      RETURN_IF_ERROR(ResizeCluster(options, *placement, export_cluster, cluster));
+    }
+    if (options.gateway_count != cluster.config.ListUrls().size()) {
+      cluster.pending_counts.gateway_count = options.gateway_count;
+    }
   }
   const cluster::ClusterConfig stored_config = cluster.config;
   RETURN_IF_ERROR(ApplySettings(options, cluster));

@@ -21,11 +21,11 @@ struct LocalClusterOptions {
   std::filesystem::path data_directory;
   // These must match an existing cluster.
   std::optional<std::string> model;
-  std::optional<uint32_t> gateway_count;
   bool is_secure = false;
   plan::StatedLoad load;  // Chooses the gateway count of a new cluster.
   // Other values than the stored ones resize the cluster.
   std::optional<uint32_t> server_count;
+  std::optional<uint32_t> gateway_count;
   plan::LayoutRequest layout;
   bool replans = false;  // Also resizes it if only its placement differs from the planner's.
   // These may change with each start.
@@ -42,6 +42,12 @@ struct LocalClusterOptions {
   std::string kept_cluster_id;
 };
 
+// An absent count stays as it is.
+struct NodeCounts {
+  std::optional<uint32_t> server_count;
+  std::optional<uint32_t> gateway_count;
+};
+
 // Holds the data directory and the ports until it is destroyed.
 struct LocalCluster {
   LocalPaths paths;
@@ -49,6 +55,7 @@ struct LocalCluster {
   cluster::ClusterConfig config;
   PortReservations ports;
   bool is_new = false;
+  NodeCounts pending_counts;  // To be reached once the cluster runs.
 };
 
 // Runs the nodes of a cluster, exports its network into a directory, and stops the nodes.

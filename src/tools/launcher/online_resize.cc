@@ -103,6 +103,18 @@ Status ReserveOrReplacePort(PortReservations& ports, const std::string& host, ui
 
 }  // namespace
 
+StatusOr<uint64_t> StartResize(const LocalPaths& paths, NodeCounts counts, Duration timeout) {
+  ASSIGN_OR_RETURN(cluster::ClusterConfig config, cluster::ReadClusterFile(paths.GetClusterFile()));
+  ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ListGatewayEndpoints(paths, config));
+  ASSIGN_OR_RETURN(wire::Configuration configuration, FetchConfiguration(endpoints));
+  RETURN_IF_ERROR(cluster::ApplyConfiguration(configuration, config));
+  ASSIGN_OR_RETURN(const wire::ConfigurationChange change, PlanResize(paths, config, counts));
+  if (change.ByteSizeLong() != 0) {
+    ASSIGN_OR_RETURN(configuration, RequestChange(endpoints, change, timeout));
+  }
+  return configuration.number();
+}
+
 StatusOr<cluster::ClusterConfig> ResizeRunningCluster(const std::filesystem::path& data_directory,
                                                       NodeCounts counts, Duration timeout) {
   const LocalPaths paths{data_directory};
@@ -119,15 +131,8 @@ StatusOr<cluster::ClusterConfig> ResizeRunningCluster(const std::filesystem::pat
     ASSIGN_OR_RETURN(const auto config, cluster::ReadClusterFile(paths.GetClusterFile()));
     return ListGatewayEndpoints(paths, config);
   };
-  ASSIGN_OR_RETURN(cluster::ClusterConfig config, cluster::ReadClusterFile(paths.GetClusterFile()));
-  ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ListGatewayEndpoints(paths, config));
-  ASSIGN_OR_RETURN(wire::Configuration configuration, FetchConfiguration(endpoints));
-  RETURN_IF_ERROR(cluster::ApplyConfiguration(configuration, config));
-  ASSIGN_OR_RETURN(const wire::ConfigurationChange change, PlanResize(paths, config, counts));
-  if (change.ByteSizeLong() != 0) {
-    ASSIGN_OR_RETURN(configuration, RequestChange(endpoints, change, timeout));
-  }
-  RETURN_IF_ERROR(AwaitChange({list_endpoints, configuration.number(),
+  ASSIGN_OR_RETURN(const uint64_t number, StartResize(paths, counts, timeout));
+  RETURN_IF_ERROR(AwaitChange({list_endpoints, number,
                                [](const NodeProgress& node) {
                                  return node.state != "draining" &&
                                         (node.state != "active" || !node.is_healthy);
@@ -135,12 +140,12 @@ StatusOr<cluster::ClusterConfig> ResizeRunningCluster(const std::filesystem::pat
                               timeout));
   // Scripts read the cluster file and nodes.json next.
   ASSIGN_OR_RETURN(const std::vector<Endpoint> last_endpoints, list_endpoints());
-  ASSIGN_OR_RETURN(configuration, FetchConfiguration(last_endpoints));
-  RETURN_IF_ERROR(cluster::ApplyConfiguration(configuration, config));
+  ASSIGN_OR_RETURN(const wire::Configuration configuration, FetchConfiguration(last_endpoints));
+  cluster::ClusterConfig config;
   const bool has_followed = roles::WaitUntil(30s, [&] {
     const StatusOr<cluster::ClusterConfig> stored =
         cluster::ReadClusterFile(paths.GetClusterFile());
-    if (!stored.ok() || stored->configuration_number < config.configuration_number) return false;
+    if (!stored.ok() || stored->configuration_number < configuration.number()) return false;
     config = *stored;
     return std::ranges::none_of(config.nodes, [&](const cluster::NodeConfig& node) {
       return !config.HasName(node.name) && PathExists(paths.GetNodeDirectory(node.name));

@@ -13,11 +13,8 @@
 
 namespace neurocut::tools {
 
-// An absent count stays as it is.
-struct NodeCounts {
-  std::optional<uint32_t> server_count;
-  std::optional<uint32_t> gateway_count;
-};
+// Returns once the change is committed, with the number of that configuration.
+StatusOr<uint64_t> StartResize(const LocalPaths& paths, NodeCounts counts, Duration timeout);
 
 // Returns the configuration once it has those counts, and every node is healthy.
 StatusOr<cluster::ClusterConfig> ResizeRunningCluster(const std::filesystem::path& data_directory,

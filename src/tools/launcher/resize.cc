@@ -10,6 +10,7 @@
 #include "plan/sizing.h"
 #include "tools/launcher/model_mirror.h"
 #include "tools/launcher/recovery_checks.h"
+#include "training/configuration_change.h"
 
 namespace neurocut::tools {
 namespace {
@@ -125,6 +126,15 @@ StatusOr<std::optional<plan::Placement>> ChooseNewPlacement(const LocalClusterOp
     return std::nullopt;
   }
   return placement;
+}
+
+bool CanResizeOnline(const plan::Placement& placement, const cluster::ClusterConfig& config) {
+  const runtime::Topology topology = cluster::BuildTopology(config);
+  return placement.partition_count() == topology.partition_count &&
+         std::ranges::all_of(std::views::iota(0U, topology.partition_count), [&](uint32_t index) {
+           return std::ranges::min(placement.replica_counts) >=
+                  training::GetMinReplicaCount(topology, PartitionId(index));
+         });
 }
 
 Status CheckResizable(const LocalPaths& paths, const cluster::ClusterConfig& config) {

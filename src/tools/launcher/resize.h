@@ -1,4 +1,4 @@
-// The steps that give a stopped local cluster another layout (docs/networks.md). The caller holds
+// The steps that give a stopped local cluster other partitions (docs/networks.md). The caller holds
 // the lock of the data directory, and no node is running.
 #pragma once
 
@@ -18,6 +18,9 @@ StatusOr<std::unique_ptr<model::Network>> LoadStoredModel(const LocalPaths& path
 // its value where possible.
 StatusOr<std::optional<plan::Placement>> ChooseNewPlacement(const LocalClusterOptions& options,
                                                             const LocalCluster& cluster);
+
+// Whether `placement` keeps the partitions, and takes no group below its minimum.
+bool CanResizeOnline(const plan::Placement& placement, const cluster::ClusterConfig& config);
 
 // Fails if FinishResize could not delete the old cluster's directories, or would leave data behind.
 Status CheckResizable(const LocalPaths& paths, const cluster::ClusterConfig& config);

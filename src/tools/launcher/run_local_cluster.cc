@@ -11,6 +11,7 @@
 #include "cluster/credential_files.h"
 #include "tools/export/final_export.h"
 #include "tools/launcher/log_files.h"
+#include "tools/launcher/online_resize.h"
 #include "tools/launcher/readiness.h"
 #include "tools/launcher/recovery_checks.h"
 #include "tools/launcher/supervisor.h"
@@ -200,6 +201,28 @@ StatusOr<std::string> ExportOldLayout(const UpOptions& options, LocalCluster& cl
   return MakeError(StatusCode::kCancelled, "stopped before the resize was committed");
 }
 
+Status ReachPendingCounts(const UpOptions& options, const LocalCluster& cluster,
+                          Supervisor& supervisor, const FileDescriptor& ready_pipe) {
+  const NodeCounts counts = cluster.pending_counts;
+  if (!counts.server_count && !counts.gateway_count) return OkStatus();
+  PrintLine("Resizing: adding or removing nodes, while the cluster serves");
+  const Duration timeout = std::chrono::seconds(options.start_timeout_seconds);
+  const TimePoint deadline = BootClock::now() + timeout;
+  ASSIGN_OR_RETURN(const uint64_t number, StartResize(cluster.paths, counts, timeout));
+  const auto is_changing = [](const cluster::NodeConfig& node) {
+    return node.state == runtime::NodeState::kJoining || node.state == runtime::NodeState::kLeaving;
+  };
+  while (BootClock::now() < deadline && supervisor.RunOnce() && !IsReaderGone(ready_pipe)) {
+    if (cluster.config.configuration_number >= number &&
+        std::ranges::none_of(cluster.config.nodes, is_changing)) {
+      return AwaitReadiness(options, cluster, supervisor, ready_pipe);
+    }
+  }
+  return MakeError(
+      StatusCode::kCancelled,
+      "stopped before the resize was complete; it resumes with the next `neurocut up`");
+}
+
 // If `ready_pipe` is open, detaches once the cluster is ready, says so on the pipe and closes it.
 Status Supervise(UpOptions options, FileDescriptor& ready_pipe) {
   const auto export_cluster = [&](LocalCluster& old_cluster,
@@ -221,6 +244,7 @@ Status Supervise(UpOptions options, FileDescriptor& ready_pipe) {
   Supervisor supervisor(cluster, ListNodeArguments(options));
   RETURN_IF_ERROR(FinishStart(options, cluster, supervisor, ready_pipe));
   supervisor.ClearNodeArguments();  // They apply to this start only.
+  RETURN_IF_ERROR(ReachPendingCounts(options, cluster, supervisor, ready_pipe));
   PrintEndpoints(cluster);
   if (ready_pipe.is_open()) {
     RETURN_IF_ERROR(RedirectOutput(cluster.paths));

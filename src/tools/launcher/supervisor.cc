@@ -121,7 +121,10 @@ bool Supervisor::ShouldRun(const std::string& name) const {
 // A node is removed only after others have its copies, so its data is no longer needed.
 void Supervisor::RetireRemovedNodes() {
   for (const cluster::NodeConfig& node : cluster_.config.nodes) {
-    if (node.is_present() || cluster_.config.HasName(node.name)) continue;
+    if (node.is_present() || !PathExists(cluster_.paths.GetNodeDirectory(node.name)) ||
+        cluster_.config.HasName(node.name)) {
+      continue;
+    }
     if (const auto child = children_.find(node.name);
         child != children_.end() && child->second.pid != 0) {
       kill(child->second.pid, SIGKILL);
