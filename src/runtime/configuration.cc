@@ -57,9 +57,10 @@ wire::ConfiguredNode DescribeNode(const Topology& topology, NodeId node) {
   entry.set_is_gateway(member.role == Role::kGateway);
   entry.set_partition(member.partition.value());
   // Every cluster file has the remaining fields of the first nodes.
-  if (node.value() < topology.first_server_count + topology.controller_count + topology.first_gateway_count) {
-return entry;
-}
+  if (node.value() <
+      topology.first_server_count + topology.controller_count + topology.first_gateway_count) {
+    return entry;
+  }
   entry.set_zone(member.zone);
   entry.set_host(member.host);
   entry.set_port(member.port);
