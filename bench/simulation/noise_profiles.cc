@@ -6,6 +6,8 @@
 #include <numbers>
 #include <vector>
 
+#include "dataflow/role_assignment.h"
+
 namespace neurocut::simulation {
 namespace {
 
@@ -65,6 +67,16 @@ std::unique_ptr<NoisyHosts> StartPauses(Scheduler& scheduler, SimulatedCluster& 
   return nullptr;
 }
 
+// The trainers of the first group run a quarter of the time, and stay responsive.
+std::unique_ptr<NoisyHosts> StartSlowGroup(Scheduler& scheduler, SimulatedCluster& cluster,
+                                           uint64_t seed) {
+  const dataflow::RoleAssignment roles(cluster.topology(), runtime::Tuning());
+  for (const NodeId server : cluster.topology().ListGroupMembers(PartitionId(0))) {
+    if (roles.IsTrainer(server)) RepeatStalls(scheduler, cluster, {server}, 30ms, 40ms, Random(seed));
+  }
+  return nullptr;
+}
+
 // The mean wakeup delay at `quantile` of the hosts (journal/wakeup-delays.md).
 Duration GetMeanWakeupDelay(double quantile) {
   constexpr auto kPoints = std::to_array<std::pair<double, double>>(
@@ -104,6 +116,7 @@ std::map<std::string, NoiseProfile> ListNoiseProfiles() {
       {"links-only", MakeHostProfile({.servers = {}, .gateways = {}, .controllers = {}})},
       {"wakeups", StartWakeupDelays},
       {"slow-server", StartSlowServer},
+      {"slow-group", StartSlowGroup},
       {"pauses", StartPauses},
   };
 }

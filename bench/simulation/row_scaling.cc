@@ -49,12 +49,13 @@ uint32_t ScaleRowCount(uint32_t row_count, uint32_t row_scale) {
   return std::max(1U, (row_count + row_scale / 2) / row_scale);
 }
 
-CostModel ScaleCosts(CostModel costs, uint32_t row_scale) {
+CostModel ScaleCosts(CostModel costs, uint32_t row_scale, double shard_byte_share) {
   costs.nanoseconds_per_visit *= row_scale;
   costs.nanoseconds_per_gradient *= row_scale;
   costs.nanoseconds_per_change *= row_scale;
-  costs.get_message_size = [row_scale](const wire::Envelope& message) {
-    return message.ByteSizeLong() + (row_scale - 1) * CountPayloadBytes(message);
+  costs.get_message_size = [=](const wire::Envelope& message) {
+    const double share = message.has_shard_gradients() || message.has_shard_delta() ? shard_byte_share : 1;
+    return message.ByteSizeLong() + static_cast<uint64_t>(share * (row_scale - 1)) * CountPayloadBytes(message);
   };
   return costs;
 }

@@ -32,11 +32,34 @@ TimePoint HedgedCall::GetHedgeTime(Duration hedge_delay) const {
   return budget_.has_surplus() ? time : std::max(time, usual_time);
 }
 
-bool HedgedCall::SendToNextNode(absl::FunctionRef<void(NodeId)> send) {
+bool HedgedCall::IsUnresponsive(NodeId node) const {
+  return selector_.detector().IsUnresponsive(node) || selector_.late_servers().Contains(node);
+}
+
+bool HedgedCall::HasResponsiveRequest() const {
+  return std::ranges::any_of(
+      pending_, [this](const Request& request) { return !IsUnresponsive(request.node); });
+}
+
+// A busy group is late for all routers at once. Their dials to its other members would take longer
+// than the link timeout, and remove healthy servers (journal/bug-hedges-dial-at-once.md).
+std::optional<NodeId> HedgedCall::ChooseNextNode(bool is_resend) const {
+  if (!is_resend && route_.linked_count < route_.nodes.size()) {
+    runtime::ServerSet excluded = asked_nodes_;
+    for (const NodeId node : std::span(route_.nodes).subspan(route_.linked_count)) {
+      excluded.Insert(node);
+    }
+    const std::optional<NodeId> node = selector_.ChooseNode(route_, excluded, hedge_delay_);
+    if ((node && !IsUnresponsive(*node)) || HasResponsiveRequest()) return node;
+  }
+  return selector_.ChooseNode(route_, asked_nodes_, hedge_delay_);
+}
+
+bool HedgedCall::SendToNextNode(absl::FunctionRef<void(NodeId)> send, bool is_resend) {
   std::optional<NodeId> node = std::exchange(first_node_, std::nullopt);
   if (!node || selector_.IsLate(*node, hedge_delay_) ||
       std::ranges::count(std::span(route_.nodes).first(route_.linked_count), *node) == 0) {
-    node = selector_.ChooseNode(route_, asked_nodes_, hedge_delay_);
+    node = ChooseNextNode(is_resend);
   }
   if (!node) return false;
   send_time_ = selector_.detector().GetTime();
@@ -53,9 +76,6 @@ bool HedgedCall::SendToNextNode(absl::FunctionRef<void(NodeId)> send) {
 TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> send) {
   FailureDetector& detector = selector_.detector();
   const TimePoint now = detector.GetTime();
-  const auto is_unresponsive = [&](const Request& request) {
-    return detector.IsUnresponsive(request.node) || selector_.late_servers().Contains(request.node);
-  };
   const Duration hedge_delay = may_hedge ? hedge_delay_ : 2 * hedge_delay_;
   if (now >= resend_time_) {
     resend_time_ = now + (now - start_time_);
@@ -63,11 +83,11 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
     if (!selector_.ChooseNode(route_, asked_nodes_, hedge_delay_)) asked_nodes_ = {};
     // Without credit, so many requests are late that the nodes are probably just busy.
     if (std::exchange(has_reached_resend_time_, true) || pending_.empty()) {
-      SendToNextNode(send);
-    } else if (budget_.has_credit() && SendToNextNode(send)) {
+      SendToNextNode(send, /*is_resend=*/true);
+    } else if (budget_.has_credit() && SendToNextNode(send, /*is_resend=*/true)) {
       budget_.SpendCredit();
     }
-  } else if (std::ranges::all_of(pending_, is_unresponsive)) {
+  } else if (!HasResponsiveRequest()) {
     if (!SendToNextNode(send) && pending_.empty()) {
       resend_time_ = std::min(resend_time_, now + detector.tuning().ping_delay);
     }

@@ -45,8 +45,11 @@ class HedgedCall {
 
  private:
   TimePoint GetHedgeTime(Duration hedge_delay) const;
-  // Returns false if no node is left.
-  bool SendToNextNode(absl::FunctionRef<void(NodeId)> send);
+  bool IsUnresponsive(NodeId node) const;
+  bool HasResponsiveRequest() const;
+  std::optional<NodeId> ChooseNextNode(bool is_resend) const;
+  // Returns false if no node is left. Unless `is_resend`, a node without an open link is chosen only if no linked node responds.
+  bool SendToNextNode(absl::FunctionRef<void(NodeId)> send, bool is_resend = false);
 
   ReplicaSelector& selector_;
   HedgeBudget& budget_;

@@ -31,7 +31,7 @@ class HedgedCallTest : public testing::Test {
     return receivers;
   }
 
-  const Route route_{{NodeId(0), NodeId(1), NodeId(2)},
+  Route route_{{NodeId(0), NodeId(1), NodeId(2)},
                      /*preferred_count=*/2,
                      /*active_count=*/2,
                      /*linked_count=*/3};
@@ -101,6 +101,27 @@ TEST_F(HedgedCallTest, ResendsReachEveryNodeWithoutCreditAndBackOff) {
   budget_ = {0, 0};
   EXPECT_THAT(RunFor(1500ms), ElementsAre(0, 1, 2));
   EXPECT_THAT(RunFor(10s), testing::UnorderedElementsAre(0, 1, 2));
+}
+
+TEST_F(HedgedCallTest, OnlyAResendOpensALinkWhileALinkedNodeResponds) {
+  route_.linked_count = 2;
+  EXPECT_THAT(RunFor(2 * base_.tuning().pause_timeout), ElementsAre(0, 1));
+  EXPECT_THAT(RunFor(2 * kHedgeDelay), ElementsAre(2));
+}
+
+TEST_F(HedgedCallTest, FirstRequestPrefersABusyNodeToANewLink) {
+  route_.linked_count = 2;
+  for (const NodeId node : {NodeId(0), NodeId(1)}) detector_.Await(node);
+  base_.AdvanceTime(2 * kHedgeDelay);
+  EXPECT_THAT(RunFor(0ms), ElementsAre(0));
+}
+
+TEST_F(HedgedCallTest, OpensALinkOnceEachLinkedNodeHasRefusedOrIsSilent) {
+  route_.linked_count = 2;
+  silent_node_ = NodeId(1);
+  ASSERT_THAT(RunFor(0ms), ElementsAre(0));
+  call_->HandleRefusal(NodeId(0));
+  EXPECT_THAT(RunFor(base_.tuning().ping_delay + base_.tuning().pause_timeout), ElementsAre(1, 2));
 }
 
 TEST_F(HedgedCallTest, NextCallAvoidsTheNodeThatLostToAHedge) {

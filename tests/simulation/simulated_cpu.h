@@ -66,6 +66,7 @@ class SimulatedCpu {
   Scheduler& scheduler_;
   const CostModel& costs_;
   double slowdown_;
+  double network_slowdown_ = 1;
   std::vector<Core> cores_;  // The event loop runs on the first, the network thread on the last.
   CpuUsage usage_;
   Duration mean_wakeup_delay_{};
