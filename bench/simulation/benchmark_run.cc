@@ -91,7 +91,8 @@ StatusOr<RunSummary> RunBenchmark(const std::string& model_path, BenchmarkOption
                      model_path);
   }
   RETURN_IF_ERROR(ApplyPlacement(network->settings().layers.size(), options));
-  const CostModel costs = ScaleCosts(options.cluster.costs.value(), options.row_scale, options.shard_byte_share);
+  const CostModel costs =
+      ScaleCosts(options.cluster.costs.value(), options.row_scale, options.shard_byte_share);
   options.cluster.costs = costs;
   options.cluster.tuning = ScaleTuning(options.cluster.tuning, options.row_scale);
   Scheduler scheduler(options.seed, options.is_tracing ? stdout : nullptr);

@@ -17,7 +17,7 @@ struct BenchmarkOptions {
   double scoring_load = 1;
   double training_load = 1;
   uint32_t row_scale = 0;
-  double shard_byte_share = 1;  // See ScaleCosts.
+  double shard_byte_share = 1;                    // See ScaleCosts.
   uint32_t max_pending_batch_count = UINT32_MAX;  // See LoadOptions.
   ClientPathOptions path;
   uint32_t warmup_seconds = 1;

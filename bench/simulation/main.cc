@@ -78,9 +78,15 @@ void AddClusterOptions(CLI::App& app, BenchmarkOptions& options) {
   add_cost("--change-ns", costs.nanoseconds_per_change);
   add_cost("--event-loop-byte-ns", costs.event_loop.nanoseconds_per_byte);
   add_cost("--network-byte-ns", costs.network.nanoseconds_per_byte);
-  app.add_option("--shard-byte-share", options.shard_byte_share)->check(CLI::Range(0.0, 1.0))->group("Costs");
-  app.add_option("--max-network-slowdown", costs.max_network_slowdown)->check(CLI::Range(1.0, 100.0))->group("Costs");
-  app.add_option_function<uint32_t>("--dial-ms", [&costs](uint32_t value) { costs.dial_duration = value * 1ms; })->group("Costs");
+  app.add_option("--shard-byte-share", options.shard_byte_share)
+      ->check(CLI::Range(0.0, 1.0))
+      ->group("Costs");
+  app.add_option("--max-network-slowdown", costs.max_network_slowdown)
+      ->check(CLI::Range(1.0, 100.0))
+      ->group("Costs");
+  app.add_option_function<uint32_t>("--dial-ms",
+                                    [&costs](uint32_t value) { costs.dial_duration = value * 1ms; })
+      ->group("Costs");
 }
 
 void AddTuningOptions(CLI::App& app, runtime::Tuning& tuning) {

@@ -72,7 +72,8 @@ std::unique_ptr<NoisyHosts> StartSlowGroup(Scheduler& scheduler, SimulatedCluste
                                            uint64_t seed) {
   const dataflow::RoleAssignment roles(cluster.topology(), runtime::Tuning());
   for (const NodeId server : cluster.topology().ListGroupMembers(PartitionId(0))) {
-    if (roles.IsTrainer(server)) RepeatStalls(scheduler, cluster, {server}, 30ms, 40ms, Random(seed));
+    if (roles.IsTrainer(server))
+      RepeatStalls(scheduler, cluster, {server}, 30ms, 40ms, Random(seed));
   }
   return nullptr;
 }

@@ -54,8 +54,10 @@ CostModel ScaleCosts(CostModel costs, uint32_t row_scale, double shard_byte_shar
   costs.nanoseconds_per_gradient *= row_scale;
   costs.nanoseconds_per_change *= row_scale;
   costs.get_message_size = [=](const wire::Envelope& message) {
-    const double share = message.has_shard_gradients() || message.has_shard_delta() ? shard_byte_share : 1;
-    return message.ByteSizeLong() + static_cast<uint64_t>(share * (row_scale - 1)) * CountPayloadBytes(message);
+    const double share =
+        message.has_shard_gradients() || message.has_shard_delta() ? shard_byte_share : 1;
+    return message.ByteSizeLong() +
+           static_cast<uint64_t>(share * (row_scale - 1)) * CountPayloadBytes(message);
   };
   return costs;
 }

@@ -48,7 +48,8 @@ class HedgedCall {
   bool IsUnresponsive(NodeId node) const;
   bool HasResponsiveRequest() const;
   std::optional<NodeId> ChooseNextNode(bool is_resend) const;
-  // Returns false if no node is left. Unless `is_resend`, a node without an open link is chosen only if no linked node responds.
+  // Returns false if no node is left. Unless `is_resend`, a node without an open link is chosen
+  // only if no linked node responds.
   bool SendToNextNode(absl::FunctionRef<void(NodeId)> send, bool is_resend = false);
 
   ReplicaSelector& selector_;

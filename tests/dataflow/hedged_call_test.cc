@@ -32,9 +32,9 @@ class HedgedCallTest : public testing::Test {
   }
 
   Route route_{{NodeId(0), NodeId(1), NodeId(2)},
-                     /*preferred_count=*/2,
-                     /*active_count=*/2,
-                     /*linked_count=*/3};
+               /*preferred_count=*/2,
+               /*active_count=*/2,
+               /*linked_count=*/3};
   FakeEnvironment base_{{.groups = {1, 3}}, NodeId(4)};
   FailureDetector detector_{base_};
   ReplicaSelector selector_{detector_};

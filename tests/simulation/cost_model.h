@@ -34,7 +34,8 @@ struct CostModel {
 
   // Of the fastest machine to the slowest. At least 1.
   double max_speed_ratio = 2;
-  // On the slowest 15% of the one-core machines, the network's costs are between 1 and this many times as high.
+  // On the slowest 15% of the one-core machines, the network's costs are between 1 and this many
+  // times as high.
   double max_network_slowdown = 1;
   // Each machine stops at Poisson times, for a log-uniform duration. An interval of 0 disables it.
   Duration mean_stall_interval = 1s;

@@ -33,7 +33,8 @@ SimulatedCpu::SimulatedCpu(Scheduler& scheduler, const CostModel& costs, bool ha
   }
   cores_.assign(has_network_core ? 2 : 1, core);
   wakeup_random_ = Random(core.stall_random.DrawBits());
-  if (const double quantile = core.stall_random.DrawFraction(); !has_network_core && quantile < kSlowNetworkShare) {
+  if (const double quantile = core.stall_random.DrawFraction();
+      !has_network_core && quantile < kSlowNetworkShare) {
     network_slowdown_ = std::lerp(costs.max_network_slowdown, 1, quantile / kSlowNetworkShare);
   }
 }
@@ -72,7 +73,8 @@ TimePoint SimulatedCpu::ChargeTime(Thread thread, Duration cost) {
     core.idle_time = DrawStartTime(scheduler_.now(), core.idle_time);
     cost += costs_.wakeup_cost;
   }
-  Duration remaining_time = ScaleDuration(cost, slowdown_ * (is_event_loop ? 1 : network_slowdown_));
+  Duration remaining_time =
+      ScaleDuration(cost, slowdown_ * (is_event_loop ? 1 : network_slowdown_));
   (is_event_loop ? usage_.event_loop_time : usage_.network_time) += remaining_time;
   while (core.idle_time + remaining_time > core.stall_start_time) {
     remaining_time -= std::max(core.stall_start_time - core.idle_time, 0ns);
