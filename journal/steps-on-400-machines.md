@@ -58,7 +58,7 @@ So the two runs do not show what the changes between them gained. Each load ran 
 - From 2x to 4x, a row added 4.6 us to a step, and about 130 ms were fixed. Steps of 600 ms then hold about 170,000 rows a second, so 4x is near the limit.
   240,000 needs a cheaper row or stages that overlap: the median server's process used a fifth of its core.
 - The same training load **without** scores reached only 96,000. At its start, over a dozen servers left the view within a second, most for a link that seemed broken, and four attempts were discarded.
-  It was the cluster's first load of that size, so new links between routers are a possible cause, and a stall of the network is another. We did not find out. `link_timeout` still evicts.
+  The cause was [hedges that dialled a busy group's scorers](bug-hedges-dial-at-once.md).
 - **Scores did not clearly gain.** At 1x, the worst window had 1.2% misses against 1.8%. At 2x it had 3.8% against 1.4%, while the median gateway lost 17% of a core against 10%.
   Of four sampled gateways, the one that lost 1.5 of its three cores had 3% of its traced scores over 50 ms, although it forwarded nearly all. The others had at most 0.2%.
   Forwarding cannot hide the two crossings of a gateway's own host.
