@@ -98,9 +98,6 @@ Mixed batches of 10 and of 100 rows, and two feeds in the order of events, had n
 That bucket had holes. Batches with over 5% good rows counted as an attack wave, and tiny batches under new producer ids as events.
 Such feeds raised false declines from 15 to 606 and 2,801 of 4,951 payments. [The next section](#weights-instead-of-exemptions) replaces it.
 
-The longest permitted run of good rows still lowers the scores. On the handbook, frauds over 0.5 fall from 143 to 106, and on the generated tables the mean falls to a ninth.
-I left that limit alone. The handbook's own longest run is a fifth of it, and a lower limit would stop training whenever fraud becomes a few times rarer.
-
 ## Weights instead of exemptions
 
 A feed of 5 chargebacks and 2 good rows has the labels of a wave with 71% fraud. So each refusal either admits that feed or stops that wave, and a stopped
@@ -141,8 +138,33 @@ What it costs:
 
 - A wave that is spread over many new values is learned later; [the guide](../docs/guards.md#feeds-of-one-label) has the figures. With 30% of the test's rows on 100 terminals,
   their mean score after 1,500 and 5,000 rows was 0.11 and 0.98, against 0.95 and 0.99. On 5 terminals, it was 0.99 after 1,500 rows.
-- A stream whose frauds come late in batches of 100 loses about 40% of their weight. On the test's rows the mean score after such a batch was 0.017 instead of 0.026, and on the other tables within 6%.
 - A limited step runs its passes twice.
+
+### Missing chargebacks
+
+A model that tested the change sent 30,000 good rows without their chargebacks, which is below the drafted limit on runs. The frauds over 0.5 fell from 31 of 81 to 0.
+A lower limit on runs would stop training whenever fraud becomes rarer, and one chargeback would end the run. So the common label got a bucket too.
+
+| Option | Result |
+|---|---|
+| The same rule with the labels swapped | An empty model, and one that recovers from a wave, must learn large errors of good rows. Not built. |
+| Limit while the frauds' errors are under a quarter of the usual ones | With a tenth of the chargebacks, the test's mean score still fell to 0.31 times. A model whose errors vanish would stop learning good rows. |
+| Limit while both their errors and their count are under half (chosen) | The count is compared with the drafted rate. A rate from the history would include a learned wave, and then limit the good rows after it. |
+
+Each run sent the rows that normally come with 140 frauds, and a share of those frauds. The figures are the frauds' mean score afterwards, without and with the limit.
+
+| Frauds sent | Handbook, 0.632 before | Test, 0.147 | Sales, 0.598 |
+|---|---|---|---|
+| None | 0.500, 0.591 | 0.013, 0.091 | 0.372, 0.504 |
+| 10% | 0.630, 0.633 | 0.030, 0.094 | 0.418, 0.490 |
+| 30% | 0.660, 0.660 | 0.060, 0.082 | 0.444, 0.480 |
+| All, late in batches of 100, four times | 0.785, 0.786 | 0.129, 0.135 | 0.676, 0.664 |
+
+Before this bucket, the late batches lost 40% of their weight while the good rows lost none, and the test's figure was 0.088.
+No weight was taken from 890,000 handbook rows. A generated rate that drifts from 1% to 5% and back lost 31 of 200,000 rows, and its log loss was 0.1089 against 0.1088.
+
+The same test found that 20 consecutive frauds of a mixed stream were refused in batches of 10, and that `train` dropped most of the weight of a review file with 50% frauds.
+A refusal now needs over 20 rows in one batch, and `train` refuses such a file before it sends a row.
 
 ## Where the run is kept
 

@@ -212,7 +212,7 @@ groups:
         expr: max by (job) (delta(neurocut_feed_discounted_rows[10m])) > 100
         labels: {severity: warning}
         annotations:
-          summary: Rows of the rarer label get a lower weight. An attack wave or a backlog of labels has arrived.
+          summary: Rows of one label get a lower weight, because of an attack wave, a backlog or late labels.
 
       - alert: NeurocutRequiredFieldSuspended
         expr: max by (job) (neurocut_suspended_fields) > 0

@@ -5,7 +5,8 @@
 namespace neurocut::model {
 namespace {
 
-constexpr uint64_t kMinFeedRows = 8;
+// A mixed stream may have a shorter burst, and brings no refill while its batch is refused.
+constexpr uint64_t kMinFeedRows = 21;
 constexpr uint64_t kMinFeedRowsPerOtherRow = 19;
 // A step with this many rows of the limited label halves the credit that it leaves. A lasting fall
 // of the scores, like that of an empty model, therefore admits no later burst.
@@ -16,6 +17,22 @@ constexpr double kHistoryHalvingError = 256;
 // Of the usual error. It lets the history follow a lasting rise.
 constexpr double kMinMarginShare = 0.25;
 
+// Of the usual error. With less, the other label's rows get a lower weight.
+constexpr double kMinErrorShare = 0.5;
+
+double ComputeUsualError(const FeedUsage& usage, double row_count) {
+  return row_count * usage.history_error / std::max(usage.history_rows, usage.history_error + 1);
+}
+
+// A model that improves has lower errors, and a label that gets rarer has fewer rows than the draft
+// had. Only the lack of both shows that rows are missing.
+double ComputeArrivedError(const FeedLimit& limit, const FeedUsage& usage, const StepLabels& step) {
+  const double other_row_count = static_cast<double>(step.row_counts[limit.label]) *
+                                 static_cast<double>(limit.interval_rows) / kRowsPerFeedInterval;
+  return std::max<double>(ToFloat(step.errors[limit.label]),
+                          ComputeUsualError(usage, other_row_count));
+}
+
 struct Refill {
   double expected_error = 0;  // It may become credit.
   double margin = 0;
@@ -25,8 +42,7 @@ struct Refill {
 // would raise its own refill without bound. With the history alone, an attack wave would be slow.
 Refill ComputeRefill(const FeedLimit& limit, const FeedUsage& usage, const StepLabels& step) {
   const auto row_count = static_cast<double>(step.row_counts[!limit.label]);
-  const double usual_error =
-      row_count * usage.history_error / std::max(usage.history_rows, usage.history_error + 1);
+  const double usual_error = ComputeUsualError(usage, row_count);
   return {.expected_error = (usual_error + ToFloat(step.errors[!limit.label])) / 2,
           .margin = std::max(row_count / static_cast<double>(limit.interval_rows),
                              kMinMarginShare * usual_error)};
@@ -44,15 +60,21 @@ bool IsExcessiveFeed(LabelRowCounts row_counts, bool label, uint64_t available_r
                                         2 * available_rows + 1});
 }
 
+// A step that exceeds one bucket is within the other, so at most one weight is below 1.
 LabelWeights FeedUsage::ChooseWeights(const FeedLimit& limit, const StepLabels& step) const {
+  LabelWeights weights = kFullLabelWeights;
+  if (limit.burst_rows == 0) return weights;
+  const auto limit_weight = [&weights](bool label, double demand, double supply) {
+    if (demand > supply) weights[label] = static_cast<float>(supply / demand);
+  };
   const double error = ToFloat(step.errors[limit.label]);
   const Refill refill = ComputeRefill(limit, *this, step);
-  const double max_error =
-      ComputeAvailableError(limit, *this) + refill.expected_error + refill.margin;
-  LabelWeights weights = kFullLabelWeights;
-  if (limit.burst_rows != 0 && error > max_error) {
-    weights[limit.label] = static_cast<float>(max_error / error);
-  }
+  limit_weight(limit.label, error,
+               ComputeAvailableError(limit, *this) + refill.expected_error + refill.margin);
+  const auto other_row_count = static_cast<double>(step.row_counts[!limit.label]);
+  limit_weight(!limit.label, kMinErrorShare * ComputeUsualError(*this, other_row_count),
+               std::max(0.0, static_cast<double>(limit.burst_rows) - missing_error) +
+                   ComputeArrivedError(limit, *this, step));
   return weights;
 }
 
@@ -65,15 +87,22 @@ void FeedUsage::AddStep(const FeedLimit& limit, const StepLabels& step, LabelWei
   const auto row_count = static_cast<double>(step.row_counts[limit.label]);
   const double weight = weights[limit.label];
   const double error = weight * ToFloat(step.errors[limit.label]);
+  const auto other_row_count = static_cast<double>(step.row_counts[!limit.label]);
+  const double other_weight = weights[!limit.label];
+  missing_error = std::clamp(
+      missing_error + kMinErrorShare * ComputeUsualError(*this, other_weight * other_row_count) -
+          ComputeArrivedError(limit, *this, step),
+      0.0, burst_rows);
   const Refill refill = ComputeRefill(limit, *this, step);
-  const double sum = std::min(excess_error, burst_rows) + error - refill.expected_error;
+  const double sum =
+      std::min(excess_error, burst_rows) + error - other_weight * refill.expected_error;
   excess_error = sum > 0 ? std::clamp(sum - refill.margin, 0.0, burst_rows)
                          : std::max(sum, -static_cast<double>(kMaxFeedCreditRows)) /
                                (1 + row_count / kCreditHalvingRows);
   const double divisor = 1 + error / kHistoryHalvingError;
   history_error = (history_error + error) / divisor;
-  history_rows = (history_rows + static_cast<double>(step.row_counts[!limit.label])) / divisor;
-  discounted_rows += (1 - weight) * row_count;
+  history_rows = (history_rows + other_weight * other_row_count) / divisor;
+  discounted_rows += (1 - weight) * row_count + (1 - other_weight) * other_row_count;
 }
 
 uint64_t FeedUsage::CountAvailableRows(const FeedLimit& limit) const {

@@ -1,9 +1,10 @@
-// The bound on how far rows of the rarer label may raise all scores. See docs/guards.md.
+// The bound on how far a feed of one label may shift all scores. See docs/guards.md.
 //
 // A row moves the parameters in proportion to its error. A token bucket therefore bounds the errors
 // of that label's rows, and rows of the other label refill it by about the errors that usually come
 // with them. Its state depends on neither batches nor producers. A step that would exceed it learns
-// the limited label with a lower weight. journal/guards.md has the measurements.
+// the limited label with a lower weight. A second bucket does the same for the other label, while
+// those errors stay away. journal/guards.md has the measurements.
 #pragma once
 
 #include <array>
@@ -20,6 +21,8 @@ using LabelWeights = std::array<float, 2>;  // The factor of each row's error, i
 inline constexpr LabelWeights kFullLabelWeights = {1, 1};
 
 inline constexpr uint64_t kMaxFeedLimitRows = 1'000'000'000;  // For burst_rows and interval_rows.
+// In a drafted file, this many rows of the limited label come with FeedLimit::interval_rows.
+inline constexpr uint64_t kRowsPerFeedInterval = 4;
 // After rows of the other label have lowered the scores, the bucket holds up to this much more, so
 // that a late batch of the limited label can restore them.
 inline constexpr uint64_t kMaxFeedCreditRows = 150;
@@ -49,7 +52,10 @@ struct StepLabels {
 struct FeedUsage {
   // The limited label's weighted errors, less the refills. In [-kMaxFeedCreditRows, burst_rows].
   double excess_error = 0;
-  // Decaying sums of those errors, and of the other label's rows. Their ratio is the usual error.
+  // A share of the usual errors, less those that have come. In [0, burst_rows].
+  double missing_error = 0;
+  // Decaying sums of those errors, and of the other label's weights. Their ratio is the usual
+  // error.
   double history_error = 0;
   double history_rows = 0;
   // The sum of 1 - weight over the rows so far.

@@ -50,6 +50,7 @@ wire::LabelRun MakeLabelRunMessage(model::LabelRun run) {
 
 model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message) {
   return {.excess_error = message.excess_error(),
+          .missing_error = message.missing_error(),
           .history_error = message.history_error(),
           .history_rows = message.history_rows(),
           .discounted_rows = message.discounted_rows()};
@@ -58,6 +59,7 @@ model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message) {
 wire::FeedUsage MakeFeedUsageMessage(const model::FeedUsage& usage) {
   wire::FeedUsage message;
   message.set_excess_error(usage.excess_error);
+  message.set_missing_error(usage.missing_error);
   message.set_history_error(usage.history_error);
   message.set_history_rows(usage.history_rows);
   message.set_discounted_rows(usage.discounted_rows);

@@ -106,7 +106,7 @@ void StepMode::FinishPasses() {
     const model::LabelWeights weights =
         runtime::ReadFeedUsage(head.feed_usage())
             .ChooseWeights(limit, parts_.attempts.attempt().passes().MakeCut().summary.SumLabels());
-    if (weights[limit.label] < parts_.step.label_weights()[limit.label]) {
+    if (!std::ranges::equal(weights, parts_.step.label_weights(), std::greater_equal())) {
       parts_.step.set_label_weights(weights);
       return parts_.attempts.DiscardAttempt();
     }

@@ -95,6 +95,14 @@ def test_diluted_feeds_and_new_producer_ids_do_not_multiply_false_declines(
     assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] > 800
 
 
+def test_good_rows_whose_chargebacks_are_late_do_not_halve_the_scores_of_frauds(trained_cluster):
+    gateway = trained_cluster.get_gateway()
+    frauds = select_transactions(make_labelled_rows(2, 10_000), 1)
+    min_score_sum = sum(gateway.score_rows(frauds)["scores"]) / 2
+    send_until_refused(gateway, select_transactions(make_labelled_rows(3, 20_000), 0), 0, 200)
+    assert sum(gateway.score_rows(frauds)["scores"]) >= min_score_sum
+
+
 def test_attack_wave_in_a_mixed_stream_is_learned_without_a_refusal(trained_cluster):
     gateway = trained_cluster.get_gateway()
     assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] == 0
@@ -116,6 +124,10 @@ def test_train_refuses_a_short_file_of_chargebacks_and_takes_an_attack_wave(
     rows = make_labelled_rows(3, 8000)
     path = write_rows(tmp_path / "chargebacks.jsonl", [row for row in rows if row["fraud"]][:100])
     options = {"label": "fraud", "assume": "new"}
+    error = trained_cluster.run_client("train", path, check=False, **options).stderr
+    assert "neurocut guards set --feed-burst-rows 0" in error
+    review_rows = [row for index, row in enumerate(rows) if row["fraud"] or index % 40 == 0]
+    path = write_rows(tmp_path / "review.jsonl", review_rows)
     error = trained_cluster.run_client("train", path, check=False, **options).stderr
     assert "neurocut guards set --feed-burst-rows 0" in error
     assert trained_cluster.get_gateway().get_model_state()[1] == 20_000
@@ -196,10 +208,10 @@ def test_feed_limit_survives_restart_and_rollback_and_is_exported(
     version = re.search(r"version (\d+)", cluster.run_client("snapshot", "create").stdout)[1]
     cluster.kill_all_processes()
     cluster.start()
-    response = send_batch(1, 1, 10)
+    response = send_batch(1, 1, 21)
     assert (response.status_code, response.body["error"]["code"]) == (409, "label_run_exceeded")
     assert "now it takes 0" in response.body["error"]["message"]
-    assert send_batch(0, 0, 35).status_code == 200
+    assert send_batch(0, 0, 5).status_code == 200
     assert send_batch(1, 1, 10).status_code == 200
     assert get_feed_usage() != expected_usage
     cluster.run_client("rollback", to_version=version)

@@ -24,10 +24,9 @@ class FeedWeightTest : public testing::Test {
     const model::StepLabels step{{negative_count, positive_count},
                                  {model::ToFixed(negative_error), model::ToFixed(positive_error)}};
     const model::LabelWeights weights = usage_.ChooseWeights(kLimit, step);
-    EXPECT_EQ(weights[0], 1);
-    EXPECT_TRUE(weights[1] >= 0 && weights[1] <= 1) << weights[1];
+    EXPECT_TRUE(std::ranges::min(weights) >= 0 && std::ranges::max(weights) == 1);
     usage_.AddStep(kLimit, step, weights);
-    logit_ += 0.01 * (weights[1] * positive_error - negative_error);
+    logit_ += 0.01 * (weights[1] * positive_error - weights[0] * negative_error);
     return weights[1] * positive_error;
   }
 
@@ -76,14 +75,36 @@ TEST_F(FeedWeightTest, ScoresFollowALastingRise) {
   EXPECT_NEAR(GetScore(), 0.1, 0.02);
 }
 
+TEST_F(FeedWeightTest, MissingPositiveRowsCannotHalveTheScoreInStepsOfAnySize) {
+  for (const uint64_t step_rows : {1, 100, 50'000}) {
+    SendEvents(50'000, 0, step_rows);
+    EXPECT_GT(GetScore(), 0.005) << "step_rows " << step_rows;
+    SendEvents(200'000, 0.01, 200);
+  }
+}
+
+TEST_F(FeedWeightTest, ModelWhoseErrorsVanishKeepsAllWeight) {
+  const model::StepLabels step{.row_counts = {990, 10}};
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(usage_.ChooseWeights(kLimit, step), model::kFullLabelWeights);
+    usage_.AddStep(kLimit, step, model::kFullLabelWeights);
+  }
+}
+
+TEST_F(FeedWeightTest, ScoresFollowALastingFall) {
+  SendEvents(5'000'000, 0.001, 1000);
+  EXPECT_NEAR(GetScore(), 0.001, 0.0003);
+}
+
 TEST_F(FeedWeightTest, LateBatchRestoresTheScoresThatItsNegativeRowsLowered) {
-  for (int index = 0; index < 50; ++index) ApplyStep(100, 0);
-  EXPECT_GT(ApplyStep(0, 50), 45);
-  EXPECT_LT(ApplyStep(0, 50), kLimit.burst_rows);
+  for (int index = 0; index < 15; ++index) ApplyStep(100, 0);
+  EXPECT_GT(ApplyStep(0, 15), 14);
+  EXPECT_LT(ApplyStep(0, 50), 1.5 * kLimit.burst_rows);
 }
 
 TEST_F(FeedWeightTest, CreditIsBoundedAndDoesNotLast) {
-  for (int index = 0; index < 1000; ++index) ApplyStep(100, 0);
+  logit_ = 0;  // Like an empty model.
+  ApplyStep(1000, 0);
   EXPECT_EQ(usage_.CountAvailableRows(kLimit), kLimit.burst_rows + model::kMaxFeedCreditRows);
   SendEvents(100'000, 0.01, 200);
   EXPECT_LT(usage_.CountAvailableRows(kLimit), 2 * kLimit.burst_rows);
@@ -99,17 +120,17 @@ TEST(FeedRefusalTest, MixedAndShortBatchesAndThoseOfStreamsAndFilesAreNeverRefus
   stream_batch.header.set_last_sequence(99);
   LoggedBatch file_batch = MakeBatch(0, 100);
   file_batch.header.mutable_file_rows();
-  for (const LoggedBatch& batch : {MakeBatch(10, 90), MakeBatch(0, 7), stream_batch, file_batch}) {
+  for (const LoggedBatch& batch : {MakeBatch(10, 90), MakeBatch(0, 20), stream_batch, file_batch}) {
     EXPECT_EQ(admission.CheckBatch(batch), OkStatus());
   }
 }
 
 TEST(FeedRefusalTest, SingleLabelBatchThatMayLoseHalfOfItsWeightIsRefused) {
-  LabelRunAdmission admission({}, {}, kLimit);
-  EXPECT_EQ(admission.CheckBatch(MakeBatch(0, 16)), OkStatus());
-  EXPECT_FALSE(admission.CheckBatch(MakeBatch(1, 19)).ok());
-  admission.AddBatch(MakeBatch(0, 10));
-  EXPECT_THAT(GetMessage(admission.CheckBatch(MakeBatch(0, 10))),
+  LabelRunAdmission admission({}, {}, kLimit, {.excess_error = -12});
+  EXPECT_EQ(admission.CheckBatch(MakeBatch(0, 40)), OkStatus());
+  EXPECT_FALSE(admission.CheckBatch(MakeBatch(2, 41)).ok());
+  admission.AddBatch(MakeBatch(0, 21));
+  EXPECT_THAT(GetMessage(admission.CheckBatch(MakeBatch(0, 21))),
               testing::HasSubstr("now it takes 0"));
   EXPECT_FALSE(admission.IsNeverAdmitted(MakeBatch(0, 100)));
   EXPECT_TRUE(admission.IsNeverAdmitted(MakeBatch(4, 400)));

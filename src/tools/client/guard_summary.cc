@@ -31,8 +31,7 @@ std::string FormatFeedLimit(const Json& guards) {
                         guards.at("feed_available_rows").get<uint64_t>());
   }
   if (const uint64_t row_count = guards.at("feed_discounted_rows"); row_count != 0) {
-    text += fmt::format("\nWeight taken from {} rows so far: {} rows", model::kLabelNames[label],
-                        row_count);
+    text += fmt::format("\nWeight that it has taken so far: {} rows", row_count);
   }
   return text + "\n";
 }

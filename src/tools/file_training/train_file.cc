@@ -230,8 +230,8 @@ StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription
   if (const uint64_t discounted_rows = FetchDiscountedRows(client).value_or(0);
       discounted_rows > old_discounted_rows) {
     options.on_note(fmt::format(
-        "The rarer label was far more common than the model predicted, so the feed limit took the "
-        "weight of {} such rows during this run; see `neurocut guards show`",
+        "One label was far more common than the model predicted, so the feed limit took the "
+        "weight of {} rows during this run; see `neurocut guards show`",
         discounted_rows - old_discounted_rows));
   }
   if (summary.skipped_row_count == summary.row_count &&

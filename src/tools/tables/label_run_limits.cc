@@ -19,8 +19,8 @@ constexpr double kMinGroupedShare = 0.25;
 // The default of FeedLimit::burst_rows, and its ratio to the longest run of an ungrouped file.
 constexpr uint64_t kFeedBurstRows = 8;
 constexpr uint64_t kFeedBurstMargin = 2;
-// The rows of the rarer label that normally come with FeedLimit::interval_rows.
-constexpr uint64_t kRowsPerFeedInterval = 4;
+// Of the odds of the rarer label in new rows to those in the drafted file.
+constexpr double kMaxFileOddsRatio = 10;
 // journal/input-files.md has the measurements.
 constexpr uint64_t kMinRecoveryRowCount = 3000;
 constexpr uint64_t kRecoveryRowsPerRunRow = 10;
@@ -80,7 +80,8 @@ model::FeedLimit LabelRunProfile::DeriveFeedLimit() const {
   const uint64_t longest_row_count = longest_run_row_counts_[label];
   const uint64_t burst_rows =
       longest_row_count <= DeriveLimits()[label] ? kFeedBurstMargin * longest_row_count : 0;
-  const uint64_t interval_rows = kRowsPerFeedInterval * row_counts_[!label] / row_counts_[label];
+  const uint64_t interval_rows =
+      model::kRowsPerFeedInterval * row_counts_[!label] / row_counts_[label];
   return {.label = label,
           .burst_rows = std::clamp(burst_rows, kFeedBurstRows, model::kMaxFeedLimitRows),
           .interval_rows = std::clamp<uint64_t>(interval_rows, 1, model::kMaxFeedLimitRows)};
@@ -112,15 +113,26 @@ Status CheckFeedLimit(const model::FeedLimit& limit, uint64_t available_rows,
                       const std::vector<bool>& labels, RowDescriber describe_row) {
   const uint64_t positive_count = std::ranges::count(labels, true);
   const model::LabelRowCounts row_counts = {labels.size() - positive_count, positive_count};
-  if (limit.burst_rows == 0 || !model::IsExcessiveFeed(row_counts, limit.label, available_rows)) {
+  const uint64_t row_count = row_counts[limit.label];
+  const uint64_t other_row_count = row_counts[!limit.label];
+  // Like a sample for a review. The cluster would take most of its weight, and it could not be
+  // resent.
+  const bool is_enriched =
+      model::IsExcessiveFeed({0, row_count}, true, available_rows) &&
+      2 * row_count > other_row_count &&
+      static_cast<double>(row_count) * static_cast<double>(limit.interval_rows) >
+          kMaxFileOddsRatio * model::kRowsPerFeedInterval * static_cast<double>(other_row_count);
+  if (limit.burst_rows == 0 ||
+      (!is_enriched && !model::IsExcessiveFeed(row_counts, limit.label, available_rows))) {
     return OkStatus();
   }
   return MakeError(
       StatusCode::kInvalidArgument,
       "{1} of the {2} rows from {3} to {4} are {0}, which would bias every score; the cluster now "
-      "takes {5} {0} rows without the other label. Put both labels into one file, in time order or "
+      "takes {5} {0} rows without the other label. Put all rows of the period into one file, in "
+      "time order or "
       "with --shuffle, or lift the limit with `neurocut guards set --feed-burst-rows 0`",
-      model::kLabelNames[limit.label], row_counts[limit.label], labels.size(), describe_row(0),
+      model::kLabelNames[limit.label], row_count, labels.size(), describe_row(0),
       describe_row(labels.size() - 1), available_rows);
 }
 
