@@ -50,8 +50,10 @@ Status ApplyPlacement(size_t layer_count, BenchmarkOptions& options) {
 }
 
 bool IsViewComplete(const SimulatedCluster& cluster) {
-  return runtime::ServerSet(cluster.decision().record().view()).ListServers().size() ==
-         cluster.topology().server_count();
+  const runtime::ServerSet view(cluster.decision().record().view());
+  return std::ranges::all_of(cluster.topology().servers(), [&](NodeId server) {
+    return view.Contains(server) && cluster.topology().IsActive(server);
+  });
 }
 
 // Injects the fault `name` and runs for `duration`.
@@ -95,6 +97,11 @@ StatusOr<RunSummary> RunBenchmark(const std::string& model_path, BenchmarkOption
       ScaleCosts(options.cluster.costs.value(), options.row_scale, options.shard_byte_share);
   options.cluster.costs = costs;
   options.cluster.tuning = ScaleTuning(options.cluster.tuning, options.row_scale);
+  for (const std::string& name : options.fault_names) {
+    if (!name.starts_with("add-") && !name.starts_with("remove-")) continue;
+    options.cluster.max_added_node_count +=
+        options.cluster.replica_counts.size() * std::ranges::max(options.cluster.replica_counts);
+  }
   Scheduler scheduler(options.seed, options.is_tracing ? stdout : nullptr);
   SimulatedCluster cluster(scheduler, *network, options.cluster);
   for (uint32_t index = 0; index < options.path.one_core_gateway_count; ++index) {

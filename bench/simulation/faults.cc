@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <vector>
 
+#include "tests/simulation/node_changes.h"
+
 namespace neurocut::simulation {
 namespace {
 
 using Nodes = std::vector<NodeId>;
 
 Nodes DrawServer(const SimulatedCluster& cluster, Random& random) {
-  return {NodeId(random.DrawBelow(cluster.topology().server_count()))};
+  return {cluster.topology().servers()[random.DrawBelow(cluster.topology().server_count())]};
 }
 
 // Draws one server in `kDivisor`, or fewer if a partition would keep under two replicas.
@@ -17,8 +19,7 @@ template <uint32_t kDivisor>
 Nodes DrawServerShare(const SimulatedCluster& cluster, Random& random) {
   constexpr size_t kMinReplicaCount = 2;
   const runtime::Topology& topology = cluster.topology();
-  Nodes candidates = cluster.ListNodes();
-  candidates.resize(topology.server_count());
+  Nodes candidates = topology.servers();
   std::map<PartitionId, size_t> failure_counts;
   Nodes servers;
   while (!candidates.empty() && servers.size() < topology.server_count() / kDivisor) {
@@ -62,6 +63,33 @@ void IsolateNodes(SimulatedCluster& cluster, const Nodes& nodes, Duration durati
   cluster.network().AddCut(others, nodes, CutKind::kDrop, duration);
 }
 
+void RequestChange(SimulatedCluster& cluster, wire::ConfigurationChange change) {
+  runtime::AdminCall call{MakeChangeRequest(std::move(change)),
+                          Version(cluster.decision().record().version())};
+  call.request.set_request_id(std::to_string(cluster.decision().record().version()));
+  cluster.CallGateway(cluster.topology().GetGateway(0), [call](runtime::GatewayService& gateway) {
+    gateway.Administer(call, [](const StatusOr<wire::AdminReply>& reply) {
+      if (!reply.ok()) fmt::print("the change failed: {}\n", GetMessage(reply.status()));
+    });
+  });
+}
+
+// Adds as many servers as `nodes` has.
+void AddServers(SimulatedCluster& cluster, const Nodes& nodes, Duration /*duration*/) {
+  wire::ConfigurationChange change;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    change.add_added_nodes()->set_name(
+        fmt::format("server-{}", cluster.topology().node_count() + index));
+  }
+  RequestChange(cluster, std::move(change));
+}
+
+void RemoveServers(SimulatedCluster& cluster, const Nodes& nodes, Duration /*duration*/) {
+  wire::ConfigurationChange change;
+  for (const NodeId node : nodes) change.add_removed_names(cluster.topology().GetName(node));
+  RequestChange(cluster, std::move(change));
+}
+
 Fault MakeFault(auto select_nodes, auto inject_fault) {
   return [=](SimulatedCluster& cluster, Random& random, Duration duration) {
     inject_fault(cluster, select_nodes(cluster, random), duration);
@@ -79,6 +107,10 @@ std::map<std::string, Fault> ListFaults() {
       {"kill-coordinator", MakeFault(SelectCoordinator, KillNodes<Crash::kProcess>)},
       {"isolate-fifth", MakeFault(DrawServerShare<5>, IsolateNodes)},
       {"power-off-half", MakeFault(DrawServerShare<2>, KillNodes<Crash::kPower>)},
+      {"add-server", MakeFault(DrawServer, AddServers)},
+      {"add-half", MakeFault(DrawServerShare<2>, AddServers)},
+      {"remove-server", MakeFault(DrawServer, RemoveServers)},
+      {"remove-fifth", MakeFault(DrawServerShare<5>, RemoveServers)},
       {"power-off-all", MakeFault(SelectAllNodes, KillNodes<Crash::kPower>)},
   };
 }

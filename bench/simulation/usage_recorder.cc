@@ -10,7 +10,6 @@ UsageRecorder::UsageRecorder(Scheduler& scheduler, SimulatedCluster& cluster,
       cluster_(cluster),
       costs_(costs),
       start_time_(scheduler.now()),
-      nodes_(cluster.topology().node_count()),
       first_record_(cluster.decision().record()),
       last_record_(first_record_),
       last_commit_time_(start_time_) {
@@ -23,7 +22,7 @@ void UsageRecorder::StopRecording() {
   recorded_seconds_ = ToSeconds(scheduler_.now() - start_time_);
   max_commit_gap_ = std::max(max_commit_gap_, scheduler_.now() - last_commit_time_);
   for (const NodeId node : cluster_.ListNodes()) {
-    nodes_[node.value()].cpu = cluster_.GetMachine(node).cpu->TakeUsage();
+    nodes_[node].cpu = cluster_.GetMachine(node).cpu->TakeUsage();
   }
 }
 
@@ -34,9 +33,9 @@ void UsageRecorder::OnSend(NodeId sender, std::span<const NodeId> receivers,
   const auto message_size = static_cast<double>(costs_.get_message_size(message));
   if (message.has_prepare() && !prepare_time_) prepare_time_ = scheduler_.now();
   for (const NodeId receiver : receivers) {
-    if (receiver != sender) nodes_[receiver.value()].received_byte_count += message_size;
+    if (receiver != sender) nodes_[receiver].received_byte_count += message_size;
   }
-  for (Traffic* traffic : {&nodes_[sender.value()].sent, &traffic_by_type_[message.body_case()]}) {
+  for (Traffic* traffic : {&nodes_[sender].sent, &traffic_by_type_[message.body_case()]}) {
     traffic->message_count += message_count;
     traffic->byte_count += message_count * message_size;
   }
@@ -63,9 +62,7 @@ void UsageRecorder::PrintRole(runtime::Role role) const {
   std::erase_if(members, [&](NodeId node) { return topology.GetRole(node) != role; });
   // Returns the node with the maximum.
   const auto print_column = [&](int precision, const auto& get_total) {
-    const auto get_rate = [&](NodeId node) {
-      return get_total(nodes_[node.value()]) / recorded_seconds_;
-    };
+    const auto get_rate = [&](NodeId node) { return get_total(nodes_[node]) / recorded_seconds_; };
     std::ranges::sort(members, {}, get_rate);
     fmt::print("{:>16}", fmt::format("{:.{}f} / {:.{}f}", get_rate(members[members.size() / 2]),
                                      precision, get_rate(members.back()), precision));
@@ -104,7 +101,7 @@ void UsageRecorder::PrintServers(uint32_t row_scale) const {
   for (PartitionId partition; partition.value() < topology.partition_count;
        partition = partition.GetNext()) {
     for (const NodeId server : topology.ListGroupMembers(partition)) {
-      const auto& [sent, received_byte_count, cpu] = nodes_[server.value()];
+      const auto& [sent, received_byte_count, cpu] = nodes_[server];
       fmt::print("{:11}{:9}{:9.2f}{:6.0f}{:10.1f}{:9.1f}{:11.1f}{:13.2f}{:11.2f}\n",
                  topology.GetName(server), partition.value(),
                  cluster_.GetMachine(server).cpu->slowdown(),
@@ -124,7 +121,8 @@ void UsageRecorder::FillSummary(uint32_t row_scale, RunSummary& summary) const {
   summary.evictions_per_minute = 60 * static_cast<double>(eviction_count_) / recorded_seconds_;
   summary.evicted_server_count = static_cast<double>(evicted_servers_.ListServers().size());
   std::vector<Duration> busy_times;
-  for (const NodeUsage& usage : std::span(nodes_).first(cluster_.topology().server_count())) {
+  for (const NodeId server : cluster_.topology().servers()) {
+    const NodeUsage& usage = nodes_[server];
     busy_times.push_back(usage.cpu.event_loop_time);
   }
   std::ranges::sort(busy_times);
@@ -144,7 +142,10 @@ void UsageRecorder::PrintReport(uint32_t row_scale) const {
       ToMilliseconds(max_commit_gap_),
       get_scaled_rate(last_record_.applied_rows() - first_record_.applied_rows()));
   runtime::WorkCounters work;
-  for (const NodeUsage& usage : nodes_) work += usage.cpu.work;
+  for (const NodeId id : cluster_.ListNodes()) {
+    const NodeUsage& usage = nodes_[id];
+    work += usage.cpu.work;
+  }
   fmt::print("work, in millions a second: {:.0f} visits, {:.1f} gradients, {:.1f} changes\n",
              get_scaled_rate(work.visit_count) / 1e6, get_scaled_rate(work.gradient_count) / 1e6,
              get_scaled_rate(work.change_count) / 1e6);

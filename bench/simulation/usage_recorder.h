@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bench/simulation/run_summary.h"
+#include "runtime/node_table.h"
 #include "tests/simulation/simulated_cluster.h"
 
 namespace neurocut::simulation {
@@ -45,7 +46,7 @@ class UsageRecorder final : private Observer {
   const CostModel& costs_;
   const TimePoint start_time_;
   double recorded_seconds_ = 0;
-  std::vector<NodeUsage> nodes_;
+  runtime::NodeTable<NodeUsage> nodes_;
   std::map<wire::Envelope::BodyCase, Traffic> traffic_by_type_;
   const wire::Record first_record_;
   wire::Record last_record_;
