@@ -8,24 +8,24 @@
 
 namespace neurocut::dataflow {
 
-// Follows one quantile of a stream of durations. No single sample moves it by more than a tenth.
+// Follows one quantile of a stream of durations. A sample moves it by at most `step_size` of it.
 class QuantileTracker {
  public:
-  explicit QuantileTracker(double quantile) : quantile_(quantile) {}
+  explicit QuantileTracker(double quantile, double step_size = 0.1)
+      : quantile_(quantile), step_size_(step_size) {}
 
   // Absent before the first sample.
   std::optional<Duration> value() const { return value_; }
 
   void AddSample(Duration sample) {
     const Duration value = value_.value_or(sample);
-    const double change = kStepSize * (sample > value ? quantile_ : quantile_ - 1);
+    const double change = step_size_ * (sample > value ? quantile_ : quantile_ - 1);
     value_ = std::max<Duration>(1us, std::chrono::round<Duration>(value * (1 + change)));
   }
 
  private:
-  static constexpr double kStepSize = 0.1;
-
   double quantile_;
+  double step_size_;
   std::optional<Duration> value_;
 };
 

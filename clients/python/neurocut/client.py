@@ -10,8 +10,10 @@ from typing import Any, Self
 from urllib.parse import quote
 
 from neurocut.errors import ClusterChangedWarning, NeurocutError
+from neurocut.gateway_pool import GatewayPool
+from neurocut.hedging import DEFAULT_MAX_HEDGE_SHARE, MAX_HEDGED_ROW_COUNT, HedgePolicy
 from neurocut.rows import Row, Rows, convert_value, encode_rows, iterate_rows
-from neurocut.transport import Gateway, GatewayPool
+from neurocut.transport import Gateway
 
 DEFAULT_URL = "http://127.0.0.1:8470"
 DEFAULT_SCORE_TIMEOUT_MS = 1900
@@ -87,6 +89,8 @@ class Client:
             authorities.
         retry_timeout: Seconds for which a request is repeated after retryable errors. With 0, each
             gateway is tried once.
+        max_hedge_share: At most this share of the small scoring requests is also sent to a second
+            gateway, when the first one is late. 0 turns that off.
     """
 
     def __init__(
@@ -96,6 +100,7 @@ class Client:
         token: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         retry_timeout: float = 30.0,
+        max_hedge_share: float = DEFAULT_MAX_HEDGE_SHARE,
     ) -> None:
         if urls is None:
             urls = os.environ.get("NEUROCUT_URL") or DEFAULT_URL
@@ -105,7 +110,9 @@ class Client:
             raise ValueError("urls must have at least one URL")
         token = (os.environ.get("NEUROCUT_TOKEN", "") if token is None else token).strip()
         ca_file = ca_file or os.environ.get("NEUROCUT_CA_FILE") or None
-        self._pool = GatewayPool([Gateway(url.strip(), token, ca_file) for url in urls])
+        self._pool = GatewayPool(
+            [Gateway(url.strip(), token, ca_file) for url in urls], HedgePolicy(max_hedge_share)
+        )
         self._retry_timeout = retry_timeout
         self._cluster_id = ""
         self._newest_commit = (0, "")  # Its version and its token.
@@ -137,12 +144,17 @@ class Client:
 
         It raises "invalid_argument" if a row has no value for a required field; see `get_guards`.
         """
-        body = self._encode_rows(rows) | {
+        copied_rows = list(self.iterate_rows(rows))
+        body = encode_rows(copied_rows, self._is_canonical_category) | {
             "min_version": min_version,
             "timeout_ms": timeout_ms,
         }
         reply = self._send_request(
-            "/v1/score", encode_json(body), timeout_ms / 1000, needs_same_cluster=min_version > 0
+            "/v1/score",
+            encode_json(body),
+            timeout_ms / 1000,
+            needs_same_cluster=min_version > 0,
+            may_hedge=min_version == 0 and len(copied_rows) <= MAX_HEDGED_ROW_COUNT,
         )
         scores, logits = (list(map(float, reply[key])) for key in ("scores", "logits"))
         return Scores(
@@ -295,11 +307,18 @@ class Client:
         gateway_timeout: float = QUERY_TIMEOUT_SECONDS,
         *,
         needs_same_cluster: bool = False,
+        may_hedge: bool = False,
     ) -> Any:
         attempt_timeout = gateway_timeout + NETWORK_MARGIN_SECONDS
         required_id = self._cluster_id if needs_same_cluster else ""
         reply = self._pool.send_request(
-            path, body, attempt_timeout, self._retry_timeout, required_id, self._newest_commit[1]
+            path,
+            body,
+            attempt_timeout,
+            self._retry_timeout,
+            required_id,
+            self._newest_commit[1],
+            may_hedge,
         )
         commit_token = reply.pop("commit_token")
         self._cluster_id = self._cluster_id or reply["cluster_id"]

@@ -14,6 +14,13 @@ def is_signal_timeout(error: Exception, deadline: float) -> bool:
     return isinstance(error, TimeoutError) and not error.errno and time.monotonic() < deadline
 
 
+def wait_until_readable(stream: socket.socket, timeout: float) -> bool:
+    """Returns False if `timeout` seconds pass first."""
+    with selectors.DefaultSelector() as selector:
+        selector.register(stream, selectors.EVENT_READ)
+        return bool(selector.select(timeout))
+
+
 def connect_socket(host: str, port: int, timeout: float) -> socket.socket:
     """Returns a non-blocking socket to the first address that accepts within `timeout` seconds.
 

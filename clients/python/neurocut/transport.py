@@ -1,25 +1,23 @@
-"""HTTP requests with connection reuse, retries and failover."""
+"""HTTP requests to one gateway, with connection reuse."""
 
+import contextlib
 import http.client
 import ipaddress
 import json
 import math
 import os
-import random
-import selectors
 import socket
 import ssl
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
 
 from neurocut.errors import NeurocutError
-from neurocut.sockets import connect_socket, is_signal_timeout
+from neurocut.sockets import connect_socket, is_signal_timeout, wait_until_readable
 
-INITIAL_BACKOFF_SECONDS = 0.02
-MAX_BACKOFF_SECONDS = 1.0
 # Half of the gateway's idle timeout.
 MAX_IDLE_SECONDS = 60.0
 STALE_SCORE_AGE_MS = 2000
@@ -60,9 +58,7 @@ def is_reusable(connection: http.client.HTTPConnection) -> bool:
     """An idle connection is readable only if the gateway has closed it."""
     if connection.sock is None:
         return False
-    with selectors.DefaultSelector() as selector:
-        selector.register(connection.sock, selectors.EVENT_READ)
-        return not selector.select(timeout=0)
+    return not wait_until_readable(connection.sock, 0)
 
 
 def read_body(response: http.client.HTTPResponse) -> bytes:
@@ -72,6 +68,17 @@ def read_body(response: http.client.HTTPResponse) -> bytes:
     if ends_at_eof and not content:
         raise http.client.RemoteDisconnected("the connection closed before the response's body")
     return content
+
+
+@dataclass
+class Attempt:
+    """A request whose response has not been read."""
+
+    connection: http.client.HTTPConnection
+    path: str
+    cluster_id: str  # The one that must answer, or "".
+    deadline: float  # Of time.monotonic.
+    send_time: float = 0  # Of read_clock, or 0 while there is no connection.
 
 
 class Gateway:
@@ -109,31 +116,35 @@ class Gateway:
         If `cluster_id` is given, any other cluster refuses the request. The result also has a
         "commit_token". A cluster that lacks the commit of `commit_token` refuses the request.
         """
+        return self.finish_attempt(
+            self.start_attempt(path, body, timeout, cluster_id, commit_token)
+        )
+
+    def start_attempt(
+        self, path: str, body: bytes | None, timeout: float, cluster_id: str, commit_token: str
+    ) -> Attempt:
+        """The first half of `send_request`, which ends when the request is written."""
         headers = self._headers | {CLUSTER_ID_HEADER: cluster_id} if cluster_id else self._headers
         if commit_token:
             headers = headers | {COMMIT_HEADER: commit_token}
-        connection = self._take_connection()
-        is_connected = False
-        deadline = time.monotonic() + timeout
-        try:
+        attempt = Attempt(self._take_connection(), path, cluster_id, time.monotonic() + timeout)
+        connection = attempt.connection
+        with self._convert_errors(attempt):
             if connection.sock is None:
                 self._open_connection(connection, timeout)
             else:
                 connection.sock.settimeout(timeout)
-            is_connected = True
-            send_time = read_clock()
+            attempt.send_time = read_clock()
             connection.request("GET" if body is None else "POST", path, body, headers)
-            response = connection.getresponse()
+        return attempt
+
+    def finish_attempt(self, attempt: Attempt) -> Any:
+        """The second half of `send_request`. Any thread may call it."""
+        with self._convert_errors(attempt):
+            response = attempt.connection.getresponse()
             content = read_body(response)
-        except (OSError, http.client.HTTPException) as error:
-            connection.close()
-            if is_signal_timeout(error, deadline):
-                raise
-            self.close()
-            is_untrusted = isinstance(error, ssl.SSLCertVerificationError)
-            code = "unauthenticated" if is_untrusted else "unavailable"
-            raise NeurocutError(code, f"{self._url}: {error}", is_connected) from error
-        self._idle_connections.append((connection, time.monotonic(), os.getpid()))
+        self._idle_connections.append((attempt.connection, time.monotonic(), os.getpid()))
+        cluster_id = attempt.cluster_id
         responding_id = response.getheader(CLUSTER_ID_HEADER, "")
         # A gateway that has just started answers 503 until it is sure of its cluster id.
         if cluster_id and responding_id not in ("", cluster_id) and response.status != 503:
@@ -142,10 +153,10 @@ class Gateway:
         document = self._parse_response(response.status, content)
         document["cluster_id"] = responding_id
         document["commit_token"] = response.getheader(COMMIT_HEADER, "")
-        if path == "/v1/score":
+        if attempt.path == "/v1/score":
             elapsed_header = response.getheader("Neurocut-Elapsed-Ms", "")
             document["version_age_ms"] = compute_score_age(
-                document["version_age_ms"], elapsed_header, send_time
+                document["version_age_ms"], elapsed_header, attempt.send_time
             )
         return document
 
@@ -153,6 +164,19 @@ class Gateway:
         """Closes the idle connections."""
         while (connection := self._take_idle_connection()) is not None:
             connection.close()
+
+    @contextlib.contextmanager
+    def _convert_errors(self, attempt: Attempt) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, http.client.HTTPException) as error:
+            attempt.connection.close()
+            if is_signal_timeout(error, attempt.deadline):
+                raise
+            self.close()
+            is_untrusted = isinstance(error, ssl.SSLCertVerificationError)
+            code = "unauthenticated" if is_untrusted else "unavailable"
+            raise NeurocutError(code, f"{self._url}: {error}", attempt.send_time != 0) from error
 
     def _open_connection(self, connection: http.client.HTTPConnection, timeout: float) -> None:
         connection.sock = connect_socket(self._host, self._port, timeout)
@@ -195,52 +219,3 @@ class Gateway:
         if self._tls is None:
             return http.client.HTTPConnection(self._host, self._port)
         return http.client.HTTPSConnection(self._host, self._port, context=self._tls)
-
-
-class GatewayPool:
-    """Uses one gateway until it fails or refuses, and then the next. Thread-safe."""
-
-    def __init__(self, gateways: Sequence[Gateway]) -> None:
-        self._gateways = gateways
-        # A random start spreads many clients over the gateways.
-        self._index = random.SystemRandom().randrange(len(gateways))
-
-    def send_request(
-        self,
-        path: str,
-        body: bytes | None,
-        attempt_timeout: float,
-        retry_timeout: float,
-        cluster_id: str = "",
-        commit_token: str = "",
-    ) -> Any:
-        """Tries every gateway at least once, and starts no later round after `retry_timeout`."""
-        deadline = time.monotonic() + retry_timeout
-        backoff_seconds = INITIAL_BACKOFF_SECONDS
-        may_be_applied = False
-        index = self._index
-        while True:
-            for remaining_count in reversed(range(len(self._gateways))):
-                try:
-                    return self._gateways[index].send_request(
-                        path, body, attempt_timeout, cluster_id, commit_token
-                    )
-                except NeurocutError as error:
-                    may_be_applied = error.may_be_applied = may_be_applied or error.may_be_applied
-                    if not error.is_retryable:
-                        raise
-                    index = self._index = (index + 1) % len(self._gateways)
-                    if remaining_count == 0 and time.monotonic() >= deadline:
-                        raise
-            time.sleep(backoff_seconds * random.SystemRandom().uniform(0.5, 1))
-            backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
-
-    def __len__(self) -> int:
-        return len(self._gateways)
-
-    def switch_gateway(self) -> None:
-        self._index = (self._index + 1) % len(self._gateways)
-
-    def close(self) -> None:
-        for gateway in self._gateways:
-            gateway.close()

@@ -186,6 +186,7 @@ std::vector<LoadPlan> PlanThreads(const BenchmarkOptions& options,
         .seed = settings.seed(),
         .score_rate = score_rate / thread_count,
         .train_rate = train_rate / thread_count,
+        .is_hedging = settings.is_hedging(),
         .start_time = start_time,
         .warmup = 1s * settings.warmup_seconds(),
         .end_time = start_time + 1s * (settings.warmup_seconds() + settings.duration_seconds()),
@@ -227,6 +228,9 @@ void CollectResults(std::span<const std::unique_ptr<LoadThread>> threads,
 StatusOr<history::History> RunBenchmark(std::span<const Endpoint> endpoints,
                                         const BenchmarkOptions& options) {
   RETURN_IF_ERROR(ValidateOptions(options));
+  if (options.settings.is_hedging() && endpoints.size() < 2) {
+    return MakeOptionError("--hedge needs at least two --url, but there is {}", endpoints.size());
+  }
   history::History history;
   *history.mutable_settings() = options.settings;
   ASSIGN_OR_RETURN(*history.mutable_machine_id(), ReadMachineId());

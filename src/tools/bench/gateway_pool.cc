@@ -56,7 +56,7 @@ size_t GatewayPool::SelectConnection(TimePoint now) {
     const Link& link = links_[index];
     if (link.state != LinkState::kOpen) continue;
     if (link.requests.size() >= options_.max_outstanding_count) continue;
-    if (link.requests.empty() || now - link.requests.front().send_time < options_.stall_threshold) {
+    if (!IsStalled(link, now)) {
       choice = index;
       break;
     }
@@ -68,6 +68,24 @@ size_t GatewayPool::SelectConnection(TimePoint now) {
   if (!choice) return 0;
   selected_index_ = *choice;
   return options_.max_outstanding_count - links_[selected_index_].requests.size();
+}
+
+size_t GatewayPool::SelectGateway(size_t gateway_index, TimePoint now) {
+  size_t max_capacity = 0;
+  for (size_t index = gateway_index; index < links_.size(); index += gateway_count_) {
+    const Link& link = links_[index];
+    const size_t capacity = options_.max_outstanding_count - link.requests.size();
+    if (link.state != LinkState::kOpen || IsStalled(link, now) || capacity <= max_capacity)
+      continue;
+    max_capacity = capacity;
+    selected_index_ = index;
+  }
+  return max_capacity;
+}
+
+bool GatewayPool::IsStalled(const Link& link, TimePoint now) const {
+  return !link.requests.empty() &&
+         now - link.requests.front().send_time >= options_.stall_threshold;
 }
 
 bool GatewayPool::IsConnecting() const {

@@ -31,6 +31,7 @@ struct PoolRequest {
   uint64_t id = 0;
   TimePoint scheduled_time;
   TimePoint send_time;
+  bool is_hedge = false;
 };
 
 struct PoolOutcome {
@@ -60,6 +61,8 @@ class GatewayPool {
   // Selects the connection for the following requests. Returns how many it can take; 0 if every
   // connection is down or full.
   size_t SelectConnection(TimePoint now);
+  // The same among the connections of one gateway. Returns 0 also if they are all stalled.
+  size_t SelectGateway(size_t gateway_index, TimePoint now);
   void Post(std::string_view path, std::string_view json_body, PoolRequest request);
   void Get(std::string_view path, PoolRequest request);
   // Writes the requests of the selected connection.
@@ -72,6 +75,8 @@ class GatewayPool {
   void AbandonRequests();
 
   size_t connection_count() const { return links_.size(); }
+  size_t gateway_count() const { return gateway_count_; }
+  size_t GetSelectedGatewayIndex() const { return GetGatewayIndex(selected_index_); }
   size_t GetGatewayIndex(size_t connection_index) const {
     return connection_index % gateway_count_;
   }
@@ -90,6 +95,7 @@ class GatewayPool {
     TimePoint progress_time = kDistantPast;
   };
 
+  bool IsStalled(const Link& link, TimePoint now) const;
   HttpConnection::Handler TrackRequest(PoolRequest request);
   void SendProbe(size_t link_index, TimePoint now);
   // Closes the links without requests that go to the same gateway as `link_index`.

@@ -19,6 +19,8 @@ void IntervalStatistics::Merge(const IntervalStatistics& other) {
   score_latencies.Merge(other.score_latencies);
   late_score_count += other.late_score_count;
   for (const auto& [code, count] : other.score_failure_counts) AddScoreFailure(code, count);
+  hedge_count += other.hedge_count;
+  faster_hedge_count += other.faster_hedge_count;
   acknowledgement_latencies.Merge(other.acknowledgement_latencies);
   loss_sum += other.loss_sum;
   loss_row_count += other.loss_row_count;
@@ -28,6 +30,8 @@ void IntervalStatistics::Merge(const IntervalStatistics& other) {
 IntervalStatistics IntervalStatistics::Decode(const history::SecondRecord& record) {
   IntervalStatistics statistics = {
       .late_score_count = record.late_score_count(),
+      .hedge_count = record.hedge_count(),
+      .faster_hedge_count = record.faster_hedge_count(),
       .loss_sum = record.loss_sum(),
       .loss_row_count = record.loss_row_count(),
       .max_send_delay = std::chrono::microseconds(record.max_send_delay_us())};
@@ -47,6 +51,8 @@ history::SecondRecord IntervalStatistics::Encode() const {
     failure.set_code(code);
     failure.set_count(count);
   }
+  record.set_hedge_count(hedge_count);
+  record.set_faster_hedge_count(faster_hedge_count);
   record.set_loss_sum(loss_sum);
   record.set_loss_row_count(loss_row_count);
   record.set_max_send_delay_us(max_send_delay / 1us);

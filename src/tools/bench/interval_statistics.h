@@ -37,6 +37,8 @@ struct IntervalStatistics {
   LatencyHistogram score_latencies;
   uint64_t late_score_count = 0;
   std::map<std::string, uint64_t, std::less<>> score_failure_counts;
+  uint64_t hedge_count = 0;
+  uint64_t faster_hedge_count = 0;  // Those whose score came before the first attempt's outcome.
   LatencyHistogram acknowledgement_latencies;
   double loss_sum = 0;
   uint64_t loss_row_count = 0;

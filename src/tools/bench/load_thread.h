@@ -19,6 +19,7 @@ struct LoadPlan {
   uint64_t seed = 0;
   double score_rate = 0;  // This thread's requests a second.
   double train_rate = 0;  // This thread's rows a second.
+  bool is_hedging = false;
   std::vector<std::string> producer_ids;
   TimePoint start_time;
   Duration warmup{};

@@ -49,7 +49,7 @@ Status ValidateHistories(Histories histories) {
     settings.set_process_index(histories.front().settings().process_index());
     if (settings.SerializeAsString() != histories.front().settings().SerializeAsString()) {
       return MakeError(StatusCode::kInvalidArgument,
-                       "the histories differ in seed, rates, duration or process count");
+                       "the histories differ in seed, rates, duration, hedging or process count");
     }
     if (!process_indices.insert(process_index).second) {
       return MakeError(StatusCode::kInvalidArgument, "process index {} appears twice",
@@ -149,6 +149,8 @@ Report DescribeScoring(Seconds measured, uint32_t warmup_seconds) {
           {"miss_count", total.GetMissCount()},
           {"late_count", total.late_score_count},
           {"failures", total.score_failure_counts},
+          {"hedge_count", total.hedge_count},
+          {"faster_hedge_count", total.faster_hedge_count},
           {"latency", DescribeLatencies(total.score_latencies, total.GetFailureCount())},
           {"admitted_per_second", 1.0 * total.score_latencies.count() / measured.size()},
           {"admitted_latency", DescribeLatencies(total.score_latencies, 0)},
@@ -319,6 +321,7 @@ StatusOr<Report> BuildReport(Histories histories) {
                 {"gate_1_passed", passes_gate_1},
                 {"gate_2_passed", passes_gate_2},
                 {"interrupted", was_interrupted},
+                {"hedged", settings.is_hedging()},
                 {"score_rate", settings.score_rate()},
                 {"train_rate", settings.train_rate()},
                 {"warmup_seconds", settings.warmup_seconds()},

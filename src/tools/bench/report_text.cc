@@ -50,6 +50,11 @@ void AppendScoring(const Report& scoring, std::string& text) {
              FormatMilliseconds(scoring.at("max_send_delay_ms")));
 }
 
+void AppendHedges(const Report& scoring, std::string& text) {
+  AppendLine(text, "  hedges", "{:.0f}, of which {:.0f} were answered first",
+             GetNumber(scoring, "hedge_count"), GetNumber(scoring, "faster_hedge_count"));
+}
+
 void AppendGateways(const Report& gateways, std::string& text) {
   if (gateways.size() < 2) return;
   for (const Report& gateway : gateways) {
@@ -76,6 +81,7 @@ void AppendTraining(const Report& training, std::string& text) {
 }  // namespace
 
 std::string FormatReport(const Report& report) {
+  const bool is_hedged = report.at("hedged").get<bool>();
   std::string text;
   AppendLine(text, "Load", "{:.0f} scores and {:.0f} training rows a second",
              GetNumber(report, "score_rate"), GetNumber(report, "train_rate"));
@@ -88,6 +94,7 @@ std::string FormatReport(const Report& report) {
   }
   if (report.at("score_rate") > 0) {
     AppendScoring(report.at("scoring"), text);
+    if (is_hedged) AppendHedges(report.at("scoring"), text);
     AppendGateways(report.at("gateways"), text);
   }
   if (report.at("train_rate") > 0) AppendTraining(report.at("training"), text);
@@ -102,7 +109,8 @@ std::string FormatReport(const Report& report) {
     if (report.at("interrupted").get<bool>()) return "not judged: the run was interrupted";
     return report.at(key).get<bool>() ? "passed" : "FAILED";
   };
-  AppendLine(text, "Gate 1 (scoring)", "{}", get_verdict("gate_1_passed"));
+  AppendLine(text, "Gate 1 (scoring)", "{}{}", get_verdict("gate_1_passed"),
+             is_hedged ? " (with --hedge, so it is no result of the benchmark)" : "");
   AppendLine(text, "Gate 2 (training)", "{}", get_verdict("gate_2_passed"));
   return text;
 }

@@ -14,8 +14,10 @@ constexpr size_t kMaxRequestsPerTick = 1000;
 constexpr Duration kConnectionWaitLimit = 1s;
 constexpr size_t kMaxRecordedRegressions = 16;
 
-PoolOptions MakePoolOptions(size_t gateway_count) {
-  return {.connections_per_gateway = (kMinConnectionCount + gateway_count - 1) / gateway_count,
+PoolOptions MakePoolOptions(size_t gateway_count, bool is_hedging) {
+  // Hedging clients may all move to the faster half of the gateways.
+  const size_t connection_count = kMinConnectionCount * (is_hedging ? 2 : 1);
+  return {.connections_per_gateway = (connection_count + gateway_count - 1) / gateway_count,
           .max_outstanding_count = 400,
           .stall_threshold = kScoreLatencyLimit,
           .response_timeout = 5s};
@@ -23,17 +25,22 @@ PoolOptions MakePoolOptions(size_t gateway_count) {
 
 }  // namespace
 
-ScoreDriver::ScoreDriver(DriverContext context)
+ScoreDriver::ScoreDriver(DriverContext context, bool is_hedging)
     : context_(context),
-      pool_(context.io_context, context.endpoints, MakePoolOptions(context.endpoints.size()),
-            MixBits(context.stream.id),
+      pool_(context.io_context, context.endpoints,
+            MakePoolOptions(context.endpoints.size(), is_hedging), MixBits(context.stream.id),
             [this](const PoolOutcome& outcome) { HandleOutcome(outcome); }),
-      connection_versions_(pool_.connection_count()) {}
+      connection_versions_(pool_.connection_count()) {
+  if (is_hedging) hedging_clients_.emplace(pool_, MixBits(context.stream.id));
+}
 
 void ScoreDriver::Tick(TimePoint now) {
   if (IsFinished()) return;
   pool_.CheckConnections(now);
-  const size_t capacity = std::min(pool_.SelectConnection(now), kMaxRequestsPerTick);
+  if (hedging_clients_) SendHedges(now);
+  const size_t capacity = std::min(
+      hedging_clients_ ? hedging_clients_->SelectConnection(now) : pool_.SelectConnection(now),
+      kMaxRequestsPerTick);
   if (capacity == 0) {
     if (pool_.IsConnecting()) return;  // Bounded by response_timeout. The wait counts as latency.
     while (const auto scheduled_time = context_.schedule.TakeDueTime(now - kConnectionWaitLimit)) {
@@ -56,9 +63,19 @@ void ScoreDriver::Tick(TimePoint now) {
         statistics.max_send_delay = std::max(statistics.max_send_delay, now - *scheduled_time);
       });
     }
-    SendRequest({next_row_++, *scheduled_time, now});
+    const PoolRequest request = {next_row_++, *scheduled_time, now};
+    if (hedging_clients_) hedging_clients_->AddRequest(request);
+    SendRequest(request);
   }
   pool_.Flush();
+}
+
+void ScoreDriver::SendHedges(TimePoint now) {
+  hedging_clients_->SendHedges(now, [this](PoolRequest hedge) {
+    context_.recorder.Record(hedge.scheduled_time,
+                             [](IntervalStatistics& statistics) { ++statistics.hedge_count; });
+    SendRequest(hedge);
+  });
 }
 
 void ScoreDriver::SendRequest(PoolRequest request) {
@@ -71,7 +88,10 @@ void ScoreDriver::SendRequest(PoolRequest request) {
 void ScoreDriver::FailUnprocessedRequests(TimePoint max_scheduled_time, std::string_view code) {
   while (!unprocessed_requests_.empty() &&
          unprocessed_requests_.front().scheduled_time <= max_scheduled_time) {
-    RecordFailure(unprocessed_requests_.front().scheduled_time, code);
+    const PoolRequest& request = unprocessed_requests_.front();
+    if (!hedging_clients_ || hedging_clients_->AcceptOutcome({request}, /*has_score=*/false)) {
+      RecordFailure(request.scheduled_time, code);
+    }
     unprocessed_requests_.pop_front();
   }
 }
@@ -91,7 +111,7 @@ void ScoreDriver::AbandonRequests() {
 
 void ScoreDriver::HandleOutcome(const PoolOutcome& outcome) {
   const TimePoint scheduled_time = outcome.request.scheduled_time;
-  if (outcome.failure_code == kNotProcessedCode) {
+  if (outcome.failure_code == kNotProcessedCode && !outcome.request.is_hedge) {
     return unprocessed_requests_.push_back(outcome.request);
   }
   std::string_view failure_code = outcome.failure_code;
@@ -103,17 +123,24 @@ void ScoreDriver::HandleOutcome(const PoolOutcome& outcome) {
       failure_code = "invalid_reply";
     }
   }
-  context_.recorder.RecordForGateway(pool_.GetGatewayIndex(outcome.connection_index),
-                                     scheduled_time, [&](IntervalStatistics& statistics) {
+  size_t gateway_index = pool_.GetGatewayIndex(outcome.connection_index);
+  if (hedging_clients_) {
+    if (!hedging_clients_->AcceptOutcome(outcome, failure_code.empty())) return;
+    gateway_index = hedging_clients_->GetFirstGatewayIndex(outcome.request.id);
+  }
+  context_.recorder.RecordForGateway(gateway_index, scheduled_time,
+                                     [&](IntervalStatistics& statistics) {
                                        if (!failure_code.empty())
                                          return statistics.AddScoreFailure(failure_code);
                                        statistics.AddScore(outcome.reply_time - scheduled_time);
+                                       if (outcome.request.is_hedge)
+                                         ++statistics.faster_hedge_count;
                                      });
 }
 
 void ScoreDriver::RecordScore(const PoolOutcome& outcome, const ParsedReply& reply) {
   const uint64_t row = outcome.request.id;
-  auto& [message, ranges] = versions_[reply.version];
+  auto& [message, ranges] = (outcome.request.is_hedge ? hedge_versions_ : versions_)[reply.version];
   if (ranges.empty()) message.set_first_reply_time_us(CeilMicroseconds(outcome.reply_time));
   if (!ranges.empty() && ranges.back().first_row + ranges.back().row_count == row) {
     ++ranges.back().row_count;
@@ -142,13 +169,18 @@ void ScoreDriver::RecordFailure(TimePoint scheduled_time, std::string_view code)
 }
 
 void ScoreDriver::MoveToHistory(history::History& history) {
-  const uint32_t stream_index = AddStream(context_.stream, history);
-  for (auto& [version, record] : versions_) {
-    record.message.set_stream_index(stream_index);
-    record.message.set_version(version);
-    EncodeRowRanges(std::move(record.ranges), record.message);
-    *history.add_scored_versions() = std::move(record.message);
-  }
+  const auto add_stream = [&](std::map<uint64_t, VersionRecord>& versions) {
+    const uint32_t stream_index = AddStream(context_.stream, history);
+    for (auto& [version, record] : versions) {
+      record.message.set_stream_index(stream_index);
+      record.message.set_version(version);
+      EncodeRowRanges(std::move(record.ranges), record.message);
+      *history.add_scored_versions() = std::move(record.message);
+    }
+    return stream_index;
+  };
+  const uint32_t stream_index = add_stream(versions_);
+  if (hedging_clients_) add_stream(hedge_versions_);
   history.set_connection_regression_count(history.connection_regression_count() +
                                           regression_count_);
   for (history::ConnectionRegression& regression : regressions_) {

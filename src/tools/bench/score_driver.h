@@ -3,21 +3,24 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "tools/bench/driver_context.h"
 #include "tools/bench/gateway_pool.h"
+#include "tools/bench/hedging_clients.h"
 #include "tools/client/reply_parser.h"
 #include "tools/history/history.h"
 
 namespace neurocut::tools {
 
-// Sends one stream of scoring requests on its schedule, and records their outcomes. A request is
-// resent only if the gateway has declared that it did not run it. Not thread-safe.
+// Sends one stream of scoring requests on its schedule, and records their outcomes. Without
+// `is_hedging`, a request is resent only if the gateway has declared that it did not run it. Not
+// thread-safe.
 class ScoreDriver {
  public:
-  explicit ScoreDriver(DriverContext context);
+  explicit ScoreDriver(DriverContext context, bool is_hedging = false);
 
   // Sends the requests that are due.
   void Tick(TimePoint now);
@@ -36,6 +39,7 @@ class ScoreDriver {
     std::vector<RowRange> ranges;
   };
 
+  void SendHedges(TimePoint now);
   void SendRequest(PoolRequest request);
   void FailUnprocessedRequests(TimePoint max_scheduled_time, std::string_view code);
   void HandleOutcome(const PoolOutcome& outcome);
@@ -44,12 +48,15 @@ class ScoreDriver {
 
   DriverContext context_;
   GatewayPool pool_;
+  std::optional<HedgingClients> hedging_clients_;
   // To be resent. Their latency still counts from the scheduled time.
   std::deque<PoolRequest> unprocessed_requests_;
   ReplyParser parser_;
   std::string body_;
   uint64_t next_row_ = 0;
+  // By version. Both attempts of a row can have the same one, so hedges have their own records.
   std::map<uint64_t, VersionRecord> versions_;
+  std::map<uint64_t, VersionRecord> hedge_versions_;
   std::vector<uint64_t> connection_versions_;  // Of each connection's last score.
   uint64_t regression_count_ = 0;
   std::vector<history::ConnectionRegression> regressions_;

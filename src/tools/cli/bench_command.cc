@@ -37,6 +37,9 @@ struct BenchArguments {
   std::string json_path;
   std::vector<std::string> merge_paths;
   bool is_quiet = false;
+  // Off by default, because the gates are defined for an even load without hedges. Turn it on to
+  // see what the shipped clients get, which have fewer late scores (journal/client-hedging.md).
+  bool is_hedging = false;
 };
 
 uint64_t ChooseSeed(const BenchArguments& arguments) {
@@ -100,6 +103,7 @@ Status RunBench(const BenchArguments& arguments) {
   settings.set_duration_seconds(arguments.duration_seconds);
   settings.set_process_index(arguments.process_index);
   settings.set_process_count(arguments.process_count);
+  settings.set_is_hedging(arguments.is_hedging);
   settings.set_seed(ChooseSeed(arguments));
   options.drain_timeout = 1s * arguments.drain_seconds;
   if (!arguments.is_quiet) {
@@ -161,6 +165,8 @@ void AddBenchCommand(CLI::App& app) {
                      "History file (default: bench-TIME-PID.history)");
   command.add_option("--json", arguments->json_path,
                      "File for the JSON report with the timeline; - is standard output");
+  command.add_flag("--hedge", arguments->is_hedging,
+                   "Send late scores to a second --url, as the clients do; reported separately");
   command.add_flag("--quiet", arguments->is_quiet, "Print only the report");
   CLI::Option* rows = command.add_option(
       "--rows", benchmark.rows_path, "CSV or JSON Lines file to send instead of generated rows");

@@ -1,13 +1,17 @@
 #include "tools/client/blocking_client.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <deque>
+#include <random>
 #include <thread>
 
 #include "tools/client/http_connection.h"
 #include "tools/client/json_response.h"
 #include "tools/client/reply_parser.h"
+#include "tools/client/score_hedger.h"
 
 namespace neurocut::tools {
 namespace {
@@ -15,6 +19,8 @@ namespace {
 constexpr Duration kInitialBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kStaleScoreAge = 2s;
+// A larger score is probably bulk scoring, whose latency depends on its size.
+constexpr size_t kMaxHedgedBodyBytes = 16 << 10;
 
 bool IsIncompleteStatus(const std::string& status_body) {
   const auto is_unknown = [](const nlohmann::json& json) {
@@ -35,7 +41,10 @@ bool IsRetryable(const Status& error) {
 class BlockingClient::State {
  public:
   State(std::vector<Endpoint> endpoints, RetryPolicy policy)
-      : endpoints_(std::move(endpoints)), policy_(std::move(policy)) {}
+      : endpoints_(std::move(endpoints)),
+        policy_(std::move(policy)),
+        hedger_(endpoints_.size(), /*client_count=*/1, std::random_device()()),
+        connections_(endpoints_.size()) {}
 
   void Enqueue(std::string_view path, std::optional<std::string> body) {
     requests_.push_back({std::string(path), std::move(body)});
@@ -51,8 +60,13 @@ class BlockingClient::State {
     TimePoint retry_deadline = std::exchange(cancelled_retry_deadline_, kDistantFuture);
     Duration backoff = kInitialBackoff;
     for (size_t attempt_count = 1;; ++attempt_count) {
+      const bool is_hedged = MayHedge();
       SendRequests();
-      WaitForOutcome(requests_.front());
+      if (is_hedged) {
+        WaitWithHedge(requests_.front());
+      } else {
+        WaitForOutcome(requests_.front());
+      }
       if (const Status status = AcceptScores(requests_.front()); !status.ok()) outcome = status;
       if (outcome->ok() || !IsRetryable(outcome->status())) break;
       const TimePoint now = BootClock::now();
@@ -98,7 +112,8 @@ class BlockingClient::State {
 
     std::string path;
     std::optional<std::string> body;  // Absent for GET.
-    bool is_sent = false;
+    // Points to this request while it is sent. Responses of other attempts are dropped.
+    std::shared_ptr<Request*> attempt;
     std::optional<StatusOr<std::string>> outcome;
     // The gateway measured a score's version_age_ms at this time or later.
     TimePoint age_measured_after;
@@ -124,44 +139,88 @@ class BlockingClient::State {
     return OkStatus();
   }
 
+  // Sends the content of `request`. `result` gets the outcome, unless its attempt is reset by then.
+  void StartAttempt(size_t endpoint_index, const Request& request, Request& result) {
+    result.attempt = std::make_shared<Request*>(&result);
+    std::unique_ptr<HttpConnection>& connection = connections_[endpoint_index];
+    if (!connection) connection = HttpConnection::Create(io_context_, endpoints_[endpoint_index]);
+    auto on_response = [weak_result = std::weak_ptr(result.attempt),
+                        send_time = BootClock::now()](StatusOr<HttpResponse> response) {
+      if (weak_result.expired()) return;
+      Request& answered = **weak_result.lock();
+      const Status status = response.ok() ? ToStatus(*response) : response.status();
+      if (status.ok()) answered.age_measured_after = send_time + response->gateway_elapsed_time;
+      answered.outcome = status.ok() ? StatusOr<std::string>(std::string(response->body)) : status;
+    };
+    if (request.body) {
+      connection->Post(request.path, *request.body, std::move(on_response));
+    } else {
+      connection->Get(request.path, std::move(on_response));
+    }
+  }
+
   void SendRequests() {
     // Detects that the gateway has closed an idle connection, which would cost an attempt.
     io_context_.restart();
     io_context_.poll();
-    if (!connection_)
-      connection_ = HttpConnection::Create(io_context_, endpoints_[endpoint_index_]);
     for (Request& request : requests_) {
-      if (request.outcome || std::exchange(request.is_sent, true)) continue;
-      request.age_measured_after = BootClock::now();
-      // A request is removed only when it has an outcome, or after its connection is destroyed.
-      auto on_response = [&request](StatusOr<HttpResponse> response) {
-        const Status status = response.ok() ? ToStatus(*response) : response.status();
-        if (status.ok()) request.age_measured_after += response->gateway_elapsed_time;
-        request.outcome = status.ok() ? StatusOr<std::string>(std::string(response->body)) : status;
-      };
-      if (request.body) {
-        connection_->Post(request.path, *request.body, on_response);
-      } else {
-        connection_->Get(request.path, on_response);
-      }
+      if (!request.outcome && !request.attempt) StartAttempt(endpoint_index_, request, request);
     }
-    connection_->Flush();
+    if (connections_[endpoint_index_]) connections_[endpoint_index_]->Flush();
   }
 
-  void WaitForOutcome(Request& request) {
-    const TimePoint deadline = BootClock::now() + policy_.attempt_timeout;
-    while (!request.outcome) {
-      io_context_.restart();
+  // Returns `is_done()`.
+  bool RunUntil(TimePoint deadline, absl::FunctionRef<bool()> is_done) {
+    while (!is_done()) {
       const Duration remaining = deadline - BootClock::now();
-      if (remaining > 0s) {
-        io_context_.run_one_for(remaining);
-        continue;
-      }
-      Disconnect();
-      request.outcome =
-          MakeError(StatusCode::kUnavailable, "no response from {} within {:g} seconds",
-                    endpoints_[endpoint_index_].url.ToString(), ToSeconds(policy_.attempt_timeout));
+      if (remaining <= 0s) return false;
+      io_context_.restart();
+      io_context_.run_one_for(remaining);
     }
+    return true;
+  }
+
+  void WaitForOutcome(Request& request, TimePoint start_time = BootClock::now()) {
+    const auto has_outcome = [&] { return request.outcome.has_value(); };
+    if (RunUntil(start_time + policy_.attempt_timeout, has_outcome)) return;
+    Disconnect();
+    request.outcome =
+        MakeError(StatusCode::kUnavailable, "no response from {} within {:g} seconds",
+                  endpoints_[endpoint_index_].url.ToString(), ToSeconds(policy_.attempt_timeout));
+  }
+
+  // Later requests of a pipeline would get lower versions than a hedge before them.
+  bool MayHedge() const {
+    const Request& request = requests_.front();
+    return requests_.size() == 1 && !request.attempt && request.path == "/v1/score" &&
+           request.body && request.body->size() <= kMaxHedgedBodyBytes;
+  }
+
+  // The slower attempt keeps its connection, since a gateway counts a closed one as a failure.
+  void WaitWithHedge(Request& request) {
+    const TimePoint start_time = BootClock::now();
+    hedger_.AddRequest();
+    RunUntil(start_time + std::min(hedger_.GetDelay(), policy_.attempt_timeout),
+             [&] { return request.outcome.has_value(); });
+    if (const auto index = request.outcome ? std::nullopt : hedger_.StartHedge(endpoint_index_)) {
+      Request hedge{.path = request.path};
+      // The hedge would wait behind an earlier attempt, and a silent gateway would collect them.
+      if (connections_[*index] && connections_[*index]->GetOutstandingCount() != 0) {
+        connections_[*index].reset();
+      }
+      StartAttempt(*index, request, hedge);
+      connections_[*index]->Flush();
+      RunUntil(start_time + policy_.attempt_timeout,
+               [&] { return request.outcome || hedge.HasScores(); });
+      if (!request.outcome && hedge.HasScores()) {
+        endpoint_index_ = *index;
+        request.attempt.reset();
+        request.outcome = std::move(hedge.outcome);
+        request.age_measured_after = hedge.age_measured_after;
+      }
+    }
+    WaitForOutcome(request, start_time);
+    if (request.HasScores()) hedger_.ObserveLatency(BootClock::now() - start_time);
   }
 
   // All requests that have failed or are unanswered go to the next endpoint, in their order. So do
@@ -169,7 +228,7 @@ class BlockingClient::State {
   void PrepareRetry() {
     // After a refusal the connection still works, and later requests may yet succeed on it.
     for (Request& request : requests_) {
-      if (connection_) WaitForOutcome(request);
+      if (connections_[endpoint_index_]) WaitForOutcome(request);
     }
     SwitchEndpoint();
     for (Request& request : requests_) {
@@ -182,22 +241,24 @@ class BlockingClient::State {
   void SwitchEndpoint() {
     Disconnect();
     endpoint_index_ = (endpoint_index_ + 1) % endpoints_.size();
+    Disconnect();  // It may still have the slower attempt of a hedged request.
   }
 
   void Disconnect() {
-    connection_.reset();
-    for (Request& request : requests_) request.is_sent = false;
+    connections_[endpoint_index_].reset();
+    for (Request& request : requests_) request.attempt.reset();
   }
 
   const std::vector<Endpoint> endpoints_;
   const RetryPolicy policy_;
+  ScoreHedger hedger_;
   size_t endpoint_index_ = 0;
   std::deque<Request> requests_;
   TimePoint cancelled_retry_deadline_ = kDistantFuture;  // The next request inherits it.
   ReplyParser reply_parser_;
   uint64_t score_version_ = 0;  // Of the scores that were returned last.
   boost::asio::io_context io_context_{1};
-  std::unique_ptr<HttpConnection> connection_;
+  std::vector<std::unique_ptr<HttpConnection>> connections_;  // By endpoint index; may be null.
 };
 
 BlockingClient::BlockingClient(std::vector<Endpoint> endpoints, RetryPolicy policy)

@@ -29,7 +29,8 @@ struct RetryPolicy {
 
 // Resends a request to the next endpoint after a lost connection, a timeout, 429, 503 or 504, and
 // if a score is stale by the time that it would be returned, or has a lower version than an earlier
-// one. Every request of the HTTP interface is safe to resend. Not thread-safe.
+// one. Every request of the HTTP interface is safe to resend. A small score that is the only
+// outstanding request is also hedged; see ScoreHedger. Not thread-safe.
 class BlockingClient {
  public:
   // `endpoints` must not be empty.

@@ -125,6 +125,27 @@ TEST_F(BenchmarkTest, ReportHasEachGatewaysRequestsAfterTheWarmup) {
   EXPECT_EQ(report_["scoring"]["request_count"], request_count);
 }
 
+TEST_F(BenchmarkTest, HedgesLeaveAGatewayThatHoldsScoresAndAreRecorded) {
+  StartCluster();
+  options_.settings.set_is_hedging(true);
+  EXPECT_THAT(GetMessage(RunBenchmark(endpoints_, options_).status()), HasSubstr("two --url"));
+  FakeCluster holding_cluster(settings_, {.holds_scores = true});
+  const auto holding_gateway = holding_cluster.StartGateway();
+  endpoints_.push_back({.url = {.address = holding_gateway->address()}});
+  options_.settings.set_train_rate(0);
+  options_.settings.set_score_rate(500);
+  options_.drain_timeout = 2s;
+  RunLoad();
+  const Report& scoring = report_["scoring"];
+  EXPECT_GT(scoring["faster_hedge_count"], 0);
+  EXPECT_NEAR(scoring["request_count"].get<double>(), 500, 100);
+  const auto request_count = scoring["request_count"].get<uint64_t>();
+  const auto failure_count = scoring["failures"].value("timeout", uint64_t{0});
+  EXPECT_LT(failure_count, scoring["faster_hedge_count"]);
+  EXPECT_GE(CheckScoreChecksums(), request_count - failure_count);
+  EXPECT_THAT(FormatReport(report_), HasSubstr("no result of the benchmark"));
+}
+
 TEST_F(BenchmarkTest, BatchesAreResentUntilAcknowledged) {
   StartCluster({.train_errors = {StatusCode::kResourceExhausted, StatusCode::kUnavailable,
                                  StatusCode::kDeadlineExceeded}});
