@@ -66,3 +66,19 @@ A controller that was cut off sees every server as lost, and they return one by 
 | 36 to 12 | 0 | 9 of 8,547 | 0.28 s |
 
 The first growth starved the controllers of CPU time, so the supervisor now starts one server for every two cores at a time. 120 servers alone are too many for 4 cores.
+
+On 16 cores, which other work also loaded, 40 to 120 took 22 s with 19 late scores of 8,601, and 120 to 40 took 3.1 s with 27 of 8,776. The latter fails gate 1, with 1.09% in its worst window.
+Two shrinks from 60 to 20 on 4 cores had no late score, and a p99 of 21 to 40 ms in the three seconds of the change, against 7 to 14 ms. The suspects are the unpaced checkpoint and scrub
+that a drain starts, and the exits of the processes. Neither was isolated.
+
+A change of the trainer count can give about half of the routers' duties to other servers, since their order follows their rank. That opens many links at once, which has stalled real clusters before, so it was
+simulated with 398 servers, 80,000 training rows and 2,500 scores a second, for 7 s:
+
+| Change | Until complete | Refused | Longest commit gap | Acknowledgement p99 |
+|---|---|---|---|---|
+| None | | 0 | 266 ms | 528 ms |
+| Add 1 | 3.8 s | 0 | 242 ms | 499 ms |
+| Add 199 | 4.5 s | 0 | 233 ms | 490 ms |
+| Remove 79 | 3.0 s | 0 | 333 ms | 666 ms |
+
+So the routers' order was left as it is. The simulator charges a handshake's CPU time, but not a tunnel's, and its partitions are tiny. If machines show a stall, choose each router as the trainer nearest to a fixed position.

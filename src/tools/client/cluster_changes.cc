@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kProgressInterval = 5s;
+// The change may have ended the only gateway that the command knows.
+constexpr Duration kMaxSilence = 15s;
 
 StatusOr<wire::Configuration> ReadConfiguration(const StatusOr<std::string>& body) {
   ASSIGN_OR_RETURN(const std::string text, ConvertResponse(body, [](const nlohmann::json& state) {
@@ -66,6 +68,7 @@ StatusOr<wire::Configuration> RequestChange(const std::vector<Endpoint>& endpoin
 
 Status AwaitChange(const ChangeGoal& goal, Duration timeout) {
   const TimePoint start_time = BootClock::now();
+  TimePoint answer_time = start_time;
   for (TimePoint progress_time = start_time + kProgressInterval;;) {
     ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, goal.list_endpoints());
     const StatusOr<std::string> progress = ConvertResponse(
@@ -76,6 +79,13 @@ Status AwaitChange(const ChangeGoal& goal, Duration timeout) {
     }
     const std::string detail = progress.value_or(std::string(GetMessage(progress.status())));
     const TimePoint now = BootClock::now();
+    if (progress.ok()) answer_time = now;
+    if (now > answer_time + kMaxSilence) {
+      return MakeError(StatusCode::kUnavailable,
+                       "the change is committed and goes on, but no gateway answers: {}. To follow "
+                       "it, repeat the command with a gateway that stays",
+                       detail);
+    }
     if (now > start_time + timeout) {
       return MakeError(StatusCode::kDeadlineExceeded,
                        "the change is committed and goes on, but after {:.0f} s it waits for {}",

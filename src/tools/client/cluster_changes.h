@@ -38,7 +38,7 @@ struct ChangeGoal {
 };
 
 // Polls the status until no node is awaited, and prints the progress to the standard error. Fails
-// with kDeadlineExceeded after `timeout`; the change then goes on.
+// after `timeout`, or sooner if no gateway answers; the change then goes on.
 Status AwaitChange(const ChangeGoal& goal, Duration timeout);
 
 }  // namespace neurocut::tools

@@ -63,13 +63,25 @@ def test_every_server_is_replaced_without_a_refused_score(start_scenario):
     cluster.launch_node("server-0")
     expect_final_exits(cluster, "server-0")
     del cluster.nodes
+
+    cluster.kill_nodes("server-3")
+    cluster.replace_host(cluster.nodes["server-3"]["host"], cluster.get_host(20))
+    cluster.copy_cluster_file()
+    scenario.restart_nodes("server-3")
     scenario.finish()
 
 
 def test_changes_resume_after_kills(start_scenario):
     scenario = start_scenario(MachineCluster, replicas=2)
     cluster = scenario.cluster
+    # The first command ends after its commit, before it has written any file.
+    old_deployment = shutil.copytree(cluster.output_directory, cluster.directory / "old-deployment")
     names = add_hosts(cluster, (10, ""), (11, ""))
+    shutil.rmtree(cluster.output_directory)
+    old_deployment.rename(cluster.output_directory)
+    assert add_hosts(cluster, (10, ""), (11, "")) == []
+    for name in names:
+        cluster.copy_host_directory(cluster.nodes[name]["host"])
     cluster.start_nodes(*names)
     victims = [cluster.get_coordinator(), names[0]]
     cluster.kill_nodes(*victims)
