@@ -57,6 +57,11 @@ void ThreadPool::SetBackgroundWork(BackgroundWork work) {
   background_work_ = std::move(work);
 }
 
+void ThreadPool::SetSliceSource(std::shared_ptr<SliceSource> source) {
+  const std::lock_guard lock(source_mutex_);
+  slice_source_ = std::move(source);
+}
+
 void ThreadPool::WakeWorkers(size_t worker_count) {
   for (size_t index = 0; index < std::min(worker_count, workers_.size()); ++index) {
     ++generation_;
@@ -79,13 +84,21 @@ ThreadPool::BackgroundPause::~BackgroundPause() {
 
 void ThreadPool::RunWorker(size_t thread_index) {
   for (uint32_t generation = generation_; !is_stopping_; generation = generation_) {
-    if (!RunBackgroundSlice(thread_index) && !JoinTasks(thread_index)) {
+    if (!RunBackgroundSlice(thread_index) && !JoinForkedTasks(thread_index)) {
       WaitForChange(generation_, generation);
     }
   }
 }
 
 bool ThreadPool::JoinTasks(size_t thread_index) {
+  if (JoinForkedTasks(thread_index)) return true;
+  std::unique_lock lock(source_mutex_);
+  const std::shared_ptr<SliceSource> source = slice_source_;
+  lock.unlock();
+  return source && source->TryComputeSlice();
+}
+
+bool ThreadPool::JoinForkedTasks(size_t thread_index) {
   uint32_t state = participants_;
   while (state < kClosed && !participants_.compare_exchange_weak(state, state + 1)) {
   }
@@ -99,7 +112,8 @@ bool ThreadPool::RunBackgroundSlice(size_t thread_index) {
   ++background_worker_count_;
   const bool is_paused = pause_count_ != 0;
   if (is_paused) has_paused_worker_ = true;
-  const bool has_run = !is_paused && background_work_ && background_work_(thread_index);
+  const bool has_run =
+      !is_paused && (background_work_ ? background_work_(thread_index) : JoinTasks(thread_index));
   const bool is_last = --background_worker_count_ == 0;
   if (pause_count_ == 0) return has_run || is_paused;  // That pause may have missed this worker.
   if (is_last) background_worker_count_.notify_one();

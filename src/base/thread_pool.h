@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -22,6 +24,14 @@ class ThreadPool {
 
   // Does a short slice of work on a worker, or returns false if there is none.
   using BackgroundWork = std::function<bool(size_t thread_index)>;
+
+  // Further background work; see SharedWork.
+  class SliceSource {
+   public:
+    virtual ~SliceSource() = default;
+    // Returns false if it has no slice for this thread. Thread-safe.
+    virtual bool TryComputeSlice() = 0;
+  };
 
   // No background work runs while an instance exists. The constructor waits for running slices.
   class BackgroundPause {
@@ -46,15 +56,18 @@ class ThreadPool {
 
   // `work` may be empty. The previous function has returned from its last call afterwards.
   void SetBackgroundWork(BackgroundWork work);
+  // Replaces the previous source, and does not wait for its running slices.
+  void SetSliceSource(std::shared_ptr<SliceSource> source);
   // Makes `worker_count` idle workers, if there are as many, look for background work.
   void WakeWorkers(size_t worker_count);
-  // For background work, which otherwise goes before the tasks: runs those of the present RunTasks
-  // on the calling worker, and returns false if none was left.
+  // For background work, which otherwise goes before the tasks: runs those of the present RunTasks,
+  // or else one slice of the slice source, on the calling worker. Returns false if there was none.
   bool JoinTasks(size_t thread_index);
 
  private:
   void RunWorker(size_t thread_index);
   bool RunBackgroundSlice(size_t thread_index);
+  bool JoinForkedTasks(size_t thread_index);
   bool ClaimTasks(size_t thread_index);
 
   // Set in `participants_` while workers may not join.
@@ -70,6 +83,8 @@ class ThreadPool {
   std::atomic<uint32_t> participants_ = kClosed;  // The number of workers that have joined.
 
   BackgroundWork background_work_;  // Written only during a BackgroundPause.
+  std::mutex source_mutex_;         // Guards slice_source_.
+  std::shared_ptr<SliceSource> slice_source_;
   std::atomic<uint32_t> pause_count_ = 0;
   std::atomic<uint32_t> background_worker_count_ = 0;
   std::atomic<bool> has_paused_worker_ = false;

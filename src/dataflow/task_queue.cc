@@ -119,7 +119,7 @@ bool TaskQueue::ComputeSlice(wire::PassClass pass_class, TimePoint now) {
 
 bool TaskQueue::ComputeWorkerSlice(size_t thread_index) {
   const auto compute_slice = [&](wire::PassClass pass_class) {
-    // The node's thread runs tasks only to prepare steps.
+    // The node's thread shares work only to prepare steps.
     if (pass_class == wire::TRAINING && threads_.JoinTasks(thread_index)) return true;
     std::unique_lock lock(mutex_);
     const auto entry = FindReadyEntry(pass_class);

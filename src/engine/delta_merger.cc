@@ -7,16 +7,12 @@
 
 namespace neurocut::engine {
 
-DeltaMerger::DeltaMerger(ParsedLists deltas, const ThreadPool& threads)
-    : deltas_(std::move(deltas)) {
+DeltaMerger::DeltaMerger(ParsedLists deltas, ThreadPool& threads) : deltas_(std::move(deltas)) {
   const std::vector bounds = deltas_.SplitIndices(ChooseRangeCount(difference_count(), threads));
   for (size_t range = 0; range + 1 < bounds.size(); ++range) {
     ranges_.push_back({{deltas_, bounds[range], bounds[range + 1]}});
   }
-}
-
-StatusOr<bool> DeltaMerger::ComputeSlice(ThreadPool& threads) {
-  return ComputeRangeSlices(ranges_, threads);
+  work_ = StartRanges(ranges_, threads);
 }
 
 Status DeltaMerger::Range::ComputeSlice() {

@@ -37,8 +37,9 @@ bool GradientAccumulator::EncodeShards(std::vector<std::string>& shards, ThreadP
   if (ranges_.empty()) {
     if (!SealTables(threads)) return false;
     CreateRanges(shards.size(), threads);
+    work_ = StartRanges(ranges_, threads);
   }
-  if (!ComputeRangeSlices(ranges_, threads).value()) return false;
+  if (!work_->ComputeSlice().value()) return false;
   for (size_t shard = 0; shard < shards.size(); ++shard) {
     shards[shard] = ranges_.front().TakeShard(shard);
     for (Range& range : std::span(ranges_).subspan(1)) shards[shard] += range.TakeShard(shard);

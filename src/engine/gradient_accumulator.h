@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/shared_work.h"
 #include "engine/gradient_sorter.h"
 #include "engine/gradient_table.h"
 #include "engine/partition.h"
@@ -44,7 +45,7 @@ class GradientAccumulator {
   // Splits the sums by the shard of the neuron that each parameter belongs to (for a connection,
   // its target), and encodes each shard as a sorted list of Gradient. Does one slice of the work,
   // and returns true once `shards` is complete. The caller sizes `shards` to the shard count and
-  // passes the same vector to every call.
+  // passes the same vector to every call. The workers go on between the calls.
   bool EncodeShards(std::vector<std::string>& shards, ThreadPool& threads);
 
  private:
@@ -84,10 +85,12 @@ class GradientAccumulator {
   std::map<size_t, GradientTable> tables_;  // By thread index.
   bool is_sealed_ = false;
   std::vector<std::shared_ptr<const GradientAccumulator>> included_sums_;
-  // These are empty until the encoding starts. This object must not be moved afterwards.
+  // These are empty until the encoding starts. This object must be neither moved nor assigned
+  // afterwards.
   std::vector<const GradientRun*> runs_;  // With those of included_sums_.
   std::vector<size_t> bin_offsets_;       // Summed over all runs.
   std::vector<Range> ranges_;
+  std::unique_ptr<SharedWork> work_;  // Last, so that its slices end before the other members do.
 };
 
 }  // namespace neurocut::engine

@@ -49,7 +49,7 @@ void OldLines::AppendLines(std::span<const CellDifference> records, const CellSt
   if (lines_.size() < indices.size()) lines_.Grow(indices.size() - lines_.size());
 }
 
-void OldLines::CopyLines(size_t begin, size_t end, const CellStore& store) {
+[[gnu::flatten]] void OldLines::CopyLines(size_t begin, size_t end, const CellStore& store) {
   const CellLine* const originals = store.lines.data();
   const LineIndex* const indices = indices_.data() + begin;
   CellLine* const copies = lines_.data() + begin;

@@ -146,9 +146,10 @@ Status Partition::PromotePreparedVersion() {
 void Partition::DiscardPreparedVersion() {
   if (!HasPreparedVersion()) return;
   FinishCut();
-  // The dirty cells and the bias bounds may stay wider than they need to be.
-  steps_.back()->RestoreCells(store_);
+  const bool has_stored_cells = CountUnstoredSteps() == 0;
   step_writer_.reset();
+  // The dirty cells and the bias bounds may stay wider than they need to be.
+  if (has_stored_cells) steps_.back()->RestoreCells(store_);
   steps_.pop_back();
   ShrinkLines(old_lines_.back(), kMaxReusedCopyBytes);
   discarded_lines_ = std::move(old_lines_.back());
@@ -177,7 +178,9 @@ void Partition::CutIncrement(Version version) {
   FinishCut();
   dirty_cells_.CutIncrement();
   cut_version_ = version;
-  for (const auto& step : GetStepsAfter(version)) unmarked_changes_.push_back(step->old_values());
+  // A step marks its cells when it stores them.
+  for (const auto& step : GetStoredStepsAfter(version))
+    unmarked_changes_.push_back(step->old_values());
 }
 
 bool Partition::ComputeCutSlice() {

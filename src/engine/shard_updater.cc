@@ -39,8 +39,9 @@ StatusOr<bool> ShardUpdater::ComputeSlice(ThreadPool& threads) {
                          overwritten_hashes_,
                          std::vector<model::Digest>(overwritten_hashes_.size())});
     }
+    work_ = StartRanges(ranges_, threads);
   }
-  return ComputeRangeSlices(ranges_, threads);
+  return work_->ComputeSlice();
 }
 
 std::string ShardUpdater::TakeDelta() {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/shared_work.h"
 #include "base/status.h"
 #include "engine/delta.h"
 #include "engine/gradient_table.h"
@@ -26,7 +28,9 @@ class ShardUpdater {
   // Takes one server's element of GradientAccumulator::EncodeShards.
   void AddGradients(std::string encoded_shard);
   // Call once all gradients are added. Does one slice of the work, and returns true once the
-  // results are complete. Fails on malformed gradients, and if the partition is corrupt.
+  // results are complete. Fails on malformed gradients, and if the partition is corrupt. The
+  // workers go on between the calls, so this object must be neither moved nor assigned after the
+  // first.
   StatusOr<bool> ComputeSlice(ThreadPool& threads);
 
   // Omits the connections and neurons that stay the same. Call it once.
@@ -69,6 +73,7 @@ class ShardUpdater {
   ParsedLists lists_;  // Refers to encoded_shards_.
   std::vector<uint64_t> overwritten_hashes_;
   std::vector<Range> ranges_;
+  std::unique_ptr<SharedWork> work_;  // Last, so that its slices end before the other members do.
 };
 
 }  // namespace neurocut::engine

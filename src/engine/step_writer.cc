@@ -9,11 +9,21 @@ namespace neurocut::engine {
 namespace {
 
 constexpr size_t kRecordsPerSlice = 6'000;
-constexpr size_t kStoresPerSlice = 30'000;
+constexpr size_t kPlannedRecordsPerSlice = 60'000;
+constexpr size_t kStoredRecordsPerSlice = 15'000;  // On each thread.
+constexpr size_t kMaxRecordsPerPart = 3'500;
+// Fewer records take less time than waking the workers twice.
+constexpr size_t kMinParallelRecordCount = 3'000;
 // A chunk's lines stay in the first-level cache between their copying and their last use.
 constexpr size_t kRecordsPerChunk = 250;
 
 static_assert(DirtyCells::kCellsPerBlock % (size_t{RankBitmap::kIdsPerWord} * kCellsPerLine) == 0);
+
+bool SharesBlock(const CellDifference& record, const CellDifference& next_record,
+                 const CellStore& store) {
+  return record.GetLastCell(store) / DirtyCells::kCellsPerBlock ==
+         next_record.GetFirstCell(store) / DirtyCells::kCellsPerBlock;
+}
 
 bool IsValidParameter(float value) { return std::abs(value) <= model::kMaxParameter; }
 bool IsValidSquareSum(float value) { return value >= 0 && value <= model::kMaxSquareSum; }
@@ -21,34 +31,41 @@ bool IsValidSquareSum(float value) { return value >= 0 && value <= model::kMaxSq
 }  // namespace
 
 StatusOr<bool> StepWriter::ComputeSlice(ThreadPool& threads) {
-  if (!old_lines_.ComputeClearingSlice()) return false;
-  if (!merger_) {
-    ASSIGN_OR_RETURN(ParsedLists deltas, ParsedLists::Parse(step_.deltas()));
-    merger_.emplace(std::move(deltas), threads);
-  }
   if (!is_merged_) {
-    ASSIGN_OR_RETURN(is_merged_, merger_->ComputeSlice(threads));
+    ASSIGN_OR_RETURN(is_merged_, ComputeMergingSlice(threads));
     if (!is_merged_) return false;
     step_.Reserve(merger_->CountCells(store_), store_.cell_count());
+    is_parallel_ =
+        threads.thread_count() > 1 && merger_->difference_count() >= kMinParallelRecordCount;
     // A small step is merged and written in one slice.
     if (merger_->difference_count() > kRecordsPerSlice) return false;
   }
-  const std::span records = merger_->TakeDifferences(kRecordsPerSlice * threads.thread_count());
-  RETURN_IF_ERROR(ComputeRecords(records, threads));
-  if (has_computed_all()) StoreChunks(kStoresPerSlice * threads.thread_count(), threads);
+  RETURN_IF_ERROR(is_parallel_ ? WriteParallelSlice(threads) : WriteSerialSlice(threads));
   if (!has_written_all()) return false;
   RETURN_IF_ERROR(value_status_);
   return true;
 }
 
-void StepWriter::PlanChunks(std::span<const CellDifference> records) {
+StatusOr<bool> StepWriter::ComputeMergingSlice(ThreadPool& threads) {
+  if (!merger_) {
+    ASSIGN_OR_RETURN(ParsedLists deltas, ParsedLists::Parse(step_.deltas()));
+    merger_.emplace(std::move(deltas), threads);
+  }
+  return old_lines_.ComputeClearingSlice() ? merger_->ComputeSlice() : false;
+}
+
+Status StepWriter::PlanChunks(size_t max_count) {
+  const std::span records = merger_->TakeDifferences(max_count);
+  // The last index is the highest.
+  if (const size_t limit = size_t{store_.connection_count} + store_.layer_offsets.back();
+      !records.empty() && records.back().index >= limit) {
+    return MakeError(StatusCode::kDataLoss,
+                     "a delta has index {}, but the partition has {} connections and neurons",
+                     records.back().index, limit);
+  }
   for (size_t begin = 0, end = 0; begin < records.size(); begin = end) {
     end = std::min(begin + kRecordsPerChunk, records.size());
-    while (end < records.size() &&
-           records[end].GetFirstCell(store_) / DirtyCells::kCellsPerBlock ==
-               records[end - 1].GetLastCell(store_) / DirtyCells::kCellsPerBlock) {
-      ++end;
-    }
+    while (end < records.size() && SharesBlock(records[end - 1], records[end], store_)) ++end;
     const std::span part = records.subspan(begin, end - begin);
     const size_t line_begin = old_lines_.line_count();
     old_lines_.AppendLines(part, store_);
@@ -58,69 +75,96 @@ void StepWriter::PlanChunks(std::span<const CellDifference> records) {
                        std::exchange(last_index_, last_index), line_begin,
                        old_lines_.line_count()});
   }
-  computed_record_count_ += records.size();
-}
-
-Status StepWriter::ComputeRecords(std::span<const CellDifference> records, ThreadPool& threads) {
-  if (records.empty()) return OkStatus();
-  // The last index is the highest.
-  if (const size_t limit = size_t{store_.connection_count} + store_.layer_offsets.back();
-      records.back().index >= limit) {
-    return MakeError(StatusCode::kDataLoss,
-                     "a delta has index {}, but the partition has {} connections and neurons",
-                     records.back().index, limit);
-  }
-  const size_t first_chunk = chunks_.size();
-  PlanChunks(records);
-  threads.RunTasks(chunks_.size() - first_chunk, [&](size_t index, size_t) {
-    Chunk& chunk = chunks_[first_chunk + index];
-    old_lines_.CopyLines(chunk.line_begin, chunk.line_end, store_);
-    AddOverwrittenHashes({store_, {}}, chunk.records, overwritten_hashes_);
-    ComputeValues(chunk);
-    step_.IndexOldValues(chunk.old_values, chunk.previous_index);
-    dirty_cells_.MarkCells(chunk.new_values);
-    if (threads.thread_count() == 1) StoreChunks(/*min_change_count=*/0, threads);
-  });
+  planned_record_count_ += records.size();
   return OkStatus();
 }
 
-void StepWriter::StoreChunks(size_t min_change_count, ThreadPool& threads) {
-  const size_t begin = stored_chunk_count_;
-  for (size_t count = 0; count <= min_change_count && stored_chunk_count_ < chunks_.size();) {
-    count += chunks_[stored_chunk_count_++].old_values.size();
-  }
-  const std::span chunks = std::span(chunks_).first(stored_chunk_count_).subspan(begin);
+Status StepWriter::WriteSerialSlice(ThreadPool& threads) {
   const ThreadPool::BackgroundPause pause(threads);
+  RETURN_IF_ERROR(PlanChunks(kRecordsPerSlice));
   has_started_storing_ = true;
-  // The chunks of consecutive slices can share a line, whose checksum only one thread may update.
-  const auto count_shared_changes = [](const Chunk& chunk) {
-    return std::ranges::find_if(chunk.new_values,
-                                [&](Change change) {
-                                  return change.index / kCellsPerLine !=
-                                         chunk.previous_index / kCellsPerLine;
-                                }) -
-           chunk.new_values.begin();
-  };
-  threads.RunTasks(chunks.size(), [&](size_t index, size_t) {
-    store_.SetValues(
-        std::span(chunks[index].new_values).subspan(count_shared_changes(chunks[index])));
-  });
-  for (Chunk& chunk : chunks) {
-    for (const Change& change : std::span(chunk.new_values).first(count_shared_changes(chunk))) {
-      store_.SetValue(change.index, change.value);
-    }
-    if (!chunk.is_valid) value_status_.Update(store_.ValidateChanges(chunk.new_values));
-    if (value_status_.ok()) bias_bounds_.RecordChanges(chunk.new_values, store_);
-    chunk.new_values = {};
+  for (Chunk& chunk : std::span(chunks_).subspan(stored_chunk_count_)) {
+    new_values_.resize(chunk.old_values.size());
+    chunk.new_values = new_values_;
+    ComputeChunk(chunk);
+    StoreChunk(chunk);
+    FinishChunk(chunk);
   }
+  return OkStatus();
 }
 
-// Sets chunk.old_values, chunk.new_values and chunk.is_valid.
+Status StepWriter::WriteParallelSlice(ThreadPool& threads) {
+  if (!work_) {
+    RETURN_IF_ERROR(PlanChunks(kPlannedRecordsPerSlice));
+    if (!has_planned_all()) return OkStatus();
+    StartParts(threads);
+  }
+  if (!work_->ComputeSlice().value()) return OkStatus();
+
+  const size_t first_part = stored_part_count_;
+  for (size_t count = 0; count < kStoredRecordsPerSlice * threads.thread_count() &&
+                         stored_part_count_ + 1 < part_offsets_.size();) {
+    for (const Chunk& chunk : GetPart(stored_part_count_++)) count += chunk.records.size();
+  }
+  const ThreadPool::BackgroundPause pause(threads);
+  has_started_storing_ = true;
+  threads.RunTasks(stored_part_count_ - first_part, [&](size_t index, size_t) {
+    for (const Chunk& chunk : GetPart(first_part + index)) StoreChunk(chunk);
+  });
+  while (stored_chunk_count_ < part_offsets_[stored_part_count_]) {
+    FinishChunk(chunks_[stored_chunk_count_]);
+  }
+  return OkStatus();
+}
+
+void StepWriter::StartParts(ThreadPool& threads) {
+  const size_t min_part_size =
+      std::min(kMaxRecordsPerPart, planned_record_count_ / threads.thread_count() / 2);
+  new_values_.resize(step_.old_values().size());
+  part_offsets_.push_back(0);
+  for (size_t index = 0, part_size = 0; index < chunks_.size(); ++index) {
+    Chunk& chunk = chunks_[index];
+    chunk.new_values =
+        std::span(new_values_)
+            .subspan(chunk.old_values.data() - step_.old_values().data(), chunk.old_values.size());
+    if (part_size > min_part_size &&
+        !SharesBlock(chunks_[index - 1].records.back(), chunk.records.front(), store_)) {
+      part_offsets_.push_back(index);
+      part_size = 0;
+    }
+    part_size += chunk.records.size();
+  }
+  part_offsets_.push_back(chunks_.size());
+  work_.emplace(threads, part_offsets_.size() - 1, [this](size_t part_index) {
+    for (Chunk& chunk : GetPart(part_index)) ComputeChunk(chunk);
+    return true;
+  });
+}
+
+void StepWriter::ComputeChunk(Chunk& chunk) {
+  old_lines_.CopyLines(chunk.line_begin, chunk.line_end, store_);
+  AddOverwrittenHashes({store_, {}}, chunk.records, overwritten_hashes_);
+  ComputeValues(chunk);
+  step_.IndexOldValues(chunk.old_values, chunk.previous_index);
+}
+
+void StepWriter::StoreChunk(const Chunk& chunk) {
+  dirty_cells_.MarkCells(chunk.new_values);
+  store_.SetValues(chunk.new_values);
+}
+
+void StepWriter::FinishChunk(const Chunk& chunk) {
+  if (!chunk.is_valid) value_status_.Update(store_.ValidateChanges(chunk.new_values));
+  if (value_status_.ok()) bias_bounds_.RecordChanges(chunk.new_values, store_);
+  ++stored_chunk_count_;
+}
+
+// Sets chunk.old_values and chunk.is_valid. Fills chunk.new_values, which must be as long as
+// chunk.old_values, and shortens it.
 void StepWriter::ComputeValues(Chunk& chunk) const {
   const auto get_value = [lines = store_.lines.data()](ParameterIndex index) {
     return lines[index / kCellsPerLine].values[index % kCellsPerLine];
   };
-  chunk.new_values.resize(chunk.old_values.size());
   Change* old_value = chunk.old_values.data();
   Change* new_value = chunk.new_values.data();
   const auto record_value = [&](ParameterIndex index, float value) __attribute__((always_inline)) {
@@ -162,7 +206,7 @@ void StepWriter::ComputeValues(Chunk& chunk) const {
       chunk.is_valid = false;
     }
   }
-  chunk.new_values.resize(new_value - chunk.new_values.data());
+  chunk.new_values = {chunk.new_values.data(), new_value};
 }
 
 }  // namespace neurocut::engine

@@ -255,6 +255,36 @@ TEST_F(PartitionTest, PreparationOnSeveralThreadsIsInvisibleUntilItIsPromoted) {
                  version);
 }
 
+TEST_F(PartitionTest, PreparationOnSeveralThreadsCanBeCutAndDiscardedAfterAnySlice) {
+  ThreadPool threads(3);
+  const std::unique_ptr<Partition> restored = LoadPartition();
+  for (size_t slice_count = 0; slice_count < 24; ++slice_count) {
+    const Version version = partition_->newest_version();
+    const model::Digest digest = partition_->ComputeDigest(threads_);
+    const std::vector<std::string> deltas = EncodeDeltas(*partition_, MakeRandomChanges(60'000));
+    const auto prepare_partly = [&] {
+      partition_->PrepareDeltas(version.GetNext(), deltas);
+      for (size_t slice = 0; slice < slice_count; ++slice) {
+        ASSERT_TRUE(partition_->ComputePreparationSlice(threads).ok());
+      }
+    };
+    if (slice_count % 2 == 0) {
+      prepare_partly();
+      partition_->DiscardPreparedVersion();
+      ASSERT_EQ(partition_->ComputeDigest(threads_), digest);
+    }
+    prepare_partly();
+    partition_->CutIncrement(version);
+    ASSERT_TRUE(partition_->PromotePreparedVersion().ok());
+    digests_[version.GetNext()] = partition_->ComputeDigest(threads_);
+    partition_->CutIncrement(version.GetNext());
+    ExpectRestores(*restored,
+                   ReadSnapshot(*partition_, version.GetNext(), ChunkScope::kSinceLastCut),
+                   version.GetNext());
+    ASSERT_FALSE(partition_->is_corrupt());
+  }
+}
+
 TEST_F(PartitionTest, DamagedDeltaIsRefusedOrCanBeDiscarded) {
   const model::Digest digest = partition_->ComputeDigest(threads_);
   const std::vector<std::string> deltas = EncodeDeltas(*partition_, MakeRandomChanges(150));
