@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 constexpr Duration kMetadataInterval = 200ms;
 constexpr Duration kExpiryInterval = 1h;
 constexpr size_t kOldestSampleSize = 100;
-constexpr int kTableFormatVersion = 1;
+constexpr int kTableFormatVersion = 2;
 
 StatusOr<fs::path> ChooseParentDirectory(const IngestOptions& options) {
   if (!options.label_directory.empty()) return fs::path(options.label_directory);
@@ -137,23 +137,17 @@ std::string LabelJoin::DescribeHold() const {
   if (!metadata_status_.ok()) return std::string(GetMessage(metadata_status_));
   if (!reader.status().ok()) return name + (reader.is_stopped() ? " has stopped" : " is retrying");
   if (!reader.IsCaughtUp()) return fmt::format("{} has {} offsets to load", name, reader.GetLag());
+  if (reader.IsAwaitingBacklog()) {
+    return fmt::format("{} has resumed, and may have a backlog until a heartbeat or {}", name,
+                       FormatEventTime(reader.progress().backlog_end_time));
+  }
   const int64_t time = reader.progress().latest_time;
   return fmt::format("{} has no label or heartbeat{}", name,
                      time == 0 ? "" : " after " + FormatEventTime(time));
 }
 
 const LabelReader& LabelJoin::FindSlowestReader() const {
-  return *std::ranges::min_element(readers_, {}, [](const LabelReader& reader) {
-    const LabelProgress& progress = reader.progress();
-    return std::tuple(reader.IsCaughtUp(), progress.incomplete_time != kUnknownTime,
-                      progress.latest_time);
-  });
-}
-
-int64_t LabelJoin::ComputeReadTime() const {
-  const LabelReader& reader = FindSlowestReader();
-  const LabelProgress& progress = reader.progress();
-  return reader.IsCaughtUp() && progress.incomplete_time != kUnknownTime ? progress.latest_time : 0;
+  return *std::ranges::min_element(readers_, {}, &LabelReader::GetCompleteTime);
 }
 
 Status LabelJoin::AdvanceWatermark() {

@@ -43,8 +43,7 @@ class LabelJoin {
       : context_(context), client_(client), lock_(std::move(lock)), table_(std::move(table)) {}
 
   const LabelReader& FindSlowestReader() const;
-  // Every partition that is known has a message of this time or later. 0 if that is uncertain.
-  int64_t ComputeReadTime() const;
+  int64_t ComputeReadTime() const { return FindSlowestReader().GetCompleteTime(); }
   Status AdvanceWatermark();
   Status ExpireEntries();
   Status CommitProgress();

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxMessagesPerRead = 20'000;
 // Heartbeats close windows, so a feed whose labels all became dead letters would teach negatives.
 constexpr int64_t kMaxMalformedRunLength = 100;
+// A longer gap between messages is a pause, and its backlog gets as long to arrive.
+constexpr int64_t kMaxBacklogSeconds = 3600;
 
 }  // namespace
 
@@ -40,6 +42,11 @@ int64_t LabelReader::GetLag() const {
   return std::max<int64_t>(0, end_offset - progress_.next_offset);
 }
 
+int64_t LabelReader::GetCompleteTime() const {
+  if (!IsCaughtUp() || progress_.incomplete_time == kUnknownTime) return 0;
+  return IsAwaitingBacklog() ? progress_.time_before_pause : progress_.latest_time;
+}
+
 Status LabelReader::OpenCursor() {
   RETURN_IF_ERROR(context_.record.CheckBrokerCluster());
   ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));
@@ -61,7 +68,7 @@ Status LabelReader::ReadMessages() {
   // After an error the same labels are added again, which changes nothing.
   LabelProgress progress = progress_;
   std::vector<DeadLetter> letters;
-  const int64_t unix_time = std::time(nullptr);
+  unix_time_ = std::time(nullptr);
   for (size_t count = 0; count < kMaxMessagesPerRead; ++count) {
     ASSIGN_OR_RETURN(std::optional<KafkaMessage> message, cursor_->ReadMessage());
     if (!message) {
@@ -71,8 +78,7 @@ Status LabelReader::ReadMessages() {
     if (!is_identified_) {
       ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));
     }
-    ASSIGN_OR_RETURN(const bool is_added,
-                     AddMessage(*std::move(message), unix_time, progress, letters));
+    ASSIGN_OR_RETURN(const bool is_added, AddMessage(*std::move(message), progress, letters));
     if (!is_added) break;
     progress.next_offset = cursor_->position();
   }
@@ -84,8 +90,8 @@ Status LabelReader::ReadMessages() {
   return OkStatus();
 }
 
-StatusOr<bool> LabelReader::AddMessage(KafkaMessage message, int64_t unix_time,
-                                       LabelProgress& progress, std::vector<DeadLetter>& letters) {
+StatusOr<bool> LabelReader::AddMessage(KafkaMessage message, LabelProgress& progress,
+                                       std::vector<DeadLetter>& letters) {
   IngestCounts& counts = context_.counts;
   const int64_t offset = message.offset();
   const auto is_skipped = [offset](OffsetRange range) {
@@ -99,8 +105,8 @@ StatusOr<bool> LabelReader::AddMessage(KafkaMessage message, int64_t unix_time,
     ++counts.empty_messages;
     return true;
   }
-  const StatusOr<LabelEvent> event =
-      context_.parsers.parser().ParseLabelEvent(message.value(), message.timestamp_ms(), unix_time);
+  const StatusOr<LabelEvent> event = context_.parsers.parser().ParseLabelEvent(
+      message.value(), message.timestamp_ms(), unix_time_);
   if (!event.ok()) {
     DeadLetter letter{std::move(message), std::string(GetMessage(event.status()))};
     if (context_.dead_letters == nullptr) {
@@ -115,6 +121,14 @@ StatusOr<bool> LabelReader::AddMessage(KafkaMessage message, int64_t unix_time,
       letters.push_back(std::move(letter));
     }
     return !is_stopped();
+  }
+  const int64_t backlog_seconds =
+      std::min(context_.options.label_delay_seconds, kMaxBacklogSeconds);
+  if (!event->id) {
+    if (event->time >= progress.latest_time) progress.backlog_end_time = 0;
+  } else if (event->time > progress.latest_time + backlog_seconds) {
+    if (unix_time_ >= progress.backlog_end_time) progress.time_before_pause = progress.latest_time;
+    progress.backlog_end_time = std::min(event->time, unix_time_) + backlog_seconds;
   }
   progress.latest_time = std::max(progress.latest_time, event->time);
   if (progress.incomplete_time == kUnknownTime) progress.incomplete_time = progress.latest_time;

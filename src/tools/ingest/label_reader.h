@@ -16,6 +16,10 @@ struct LabelProgress {
   // Labels up to this time may be missing. kUnknownTime until a message follows deleted ones.
   int64_t incomplete_time = 0;
   int64_t malformed_run_length = 0;  // Since the last label.
+  // A feed that resumes may stamp its whole backlog with the present time. So until a heartbeat, or
+  // this Unix time, the partition counts as complete only up to time_before_pause.
+  int64_t backlog_end_time = 0;
+  int64_t time_before_pause = 0;
 };
 
 inline constexpr int64_t kUnknownTime = INT64_MAX;
@@ -40,12 +44,15 @@ class LabelReader {
   // Whether it has read everything that existed when it last connected.
   bool IsCaughtUp() const { return cursor_ && progress_.next_offset >= catch_up_offset_; }
   int64_t GetLag() const;
+  bool IsAwaitingBacklog() const { return unix_time_ < progress_.backlog_end_time; }
+  // The table has every label of this partition before that time. 0 if no such time is certain.
+  int64_t GetCompleteTime() const;
 
  private:
   Status OpenCursor();
   Status ReadMessages();
   // Returns false if the partition must stop at `message`.
-  StatusOr<bool> AddMessage(KafkaMessage message, int64_t unix_time, LabelProgress& progress,
+  StatusOr<bool> AddMessage(KafkaMessage message, LabelProgress& progress,
                             std::vector<DeadLetter>& letters);
 
   IngestContext& context_;
@@ -57,6 +64,7 @@ class LabelReader {
   std::unique_ptr<PartitionCursor> cursor_;
   int64_t catch_up_offset_ = 0;
   bool is_identified_ = false;
+  int64_t unix_time_ = 0;  // Before the last read.
   Status status_;
   TimePoint retry_time_ = kDistantPast;
 };

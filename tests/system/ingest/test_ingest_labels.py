@@ -3,6 +3,7 @@
 import math
 import re
 import shutil
+import time
 
 import pytest
 from harness.kafka_broker import Partition
@@ -27,14 +28,14 @@ def join(stream, tmp_path):
 def append_payments(stream, partition, day, row_count, **fields):
     """Returns the rows with their true labels, which the messages lack."""
     rows = stream.rows.create_rows(row_count, is_expected=False)
-    time = START + day * DAY
-    partition.append_values({"key": r["key"], "id": r["key"], "time": time} | fields for r in rows)
+    fields["time"] = START + day * DAY
+    partition.append_values({"key": row["key"], "id": row["key"]} | fields for row in rows)
     return rows
 
 
 def append_labels(partition, day, rows):
-    time = START + day * DAY
-    partition.append_values({"id": r["key"], "fraud": r["fraud"], "time": time} for r in rows)
+    fields = {"time": START + day * DAY}
+    partition.append_values({"id": row["key"], "fraud": row["fraud"]} | fields for row in rows)
 
 
 def append_heartbeat(partition, day):
@@ -128,6 +129,24 @@ def test_kafka_timestamps_and_spellings_of_ids_and_labels(join):
     labels.append_values([{}], START + 91)
     join.run_ingest()
     join.rows.expected_labels = dict(zip(keys, [1, 1, 0], strict=True))
+    join.check_model()
+
+
+def test_backlog_of_a_resumed_feed_closes_no_window_before_its_heartbeat(join):
+    join.options["time_field"] = None
+    (payments,) = join.broker.create_topic("payments")
+    (labels,) = join.broker.create_topic("chargebacks")
+    rows = join.rows.create_rows(100, is_expected=False)
+    payments.append_values([{"key": r["key"], "id": r["key"]} for r in rows], time.time() - 9 * DAY)
+    labels.append_values([{}], time.time() - 9 * DAY)
+    backlog = [{"id": row["key"], "fraud": 1} for row in select_frauds(rows)]
+    for part in backlog[:2], backlog[2:]:
+        labels.append_values(part)
+        assert "chargebacks:0 has resumed" in join.run_ingest()
+        join.check_model()
+    labels.append_values([{}])
+    join.run_ingest()
+    join.rows.expect_rows(rows)
     join.check_model()
 
 
