@@ -6,6 +6,7 @@ NEUROCUT_BINARY names the binary (default: build/bin/neurocut).
 """
 
 import argparse
+import http.server
 import json
 import os
 import random
@@ -13,6 +14,7 @@ import re
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -21,6 +23,7 @@ import numpy as np
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
 
 from harness.cluster import Cluster
+from harness.gateway import Gateway
 from harness.kafka_broker import Partition, ScriptedBroker
 from harness.kafka_protocol import encode_batch, encode_record
 from harness.processes import build_command
@@ -39,6 +42,7 @@ TEMPLATE_COUNT = 50
 ID_DIGITS = 10
 ID_PLACEHOLDER = ID_DIGITS * "#"
 START_TIME_MS = 1_700_000_000_000
+DURATION_MS = 30_000  # The timestamps of each topic span this time.
 
 
 class GeneratedPartition(Partition):  # type: ignore[misc]
@@ -61,14 +65,14 @@ class GeneratedPartition(Partition):  # type: ignore[misc]
     def read_batches(self, offset: int, end_offset: int, max_size: int) -> bytes:
         output = bytearray()
         for base in range(offset - offset % BATCH_SIZE, end_offset, BATCH_SIZE):
+            if len(output) >= max_size:
+                break
             template, digit_indices = self.templates[base // BATCH_SIZE % len(self.templates)]
             data = template.copy()
             ids = self.first_id + (base + np.arange(BATCH_SIZE)) * self.id_stride
             data[digit_indices] = ids[:, None] // 10 ** np.arange(ID_DIGITS) % 10 + ord("0")
-            attributes = self.timestamp_ms + base // BATCH_SIZE, -1, 0
+            attributes = self.timestamp_ms + base * DURATION_MS // self.end_offset, -1, 0
             output += encode_batch(base, BATCH_SIZE, BATCH_SIZE, data.tobytes(), *attributes)
-            if len(output) >= max_size:
-                break
         return bytes(output)
 
 
@@ -105,10 +109,38 @@ def create_topics(broker: ScriptedBroker, options: argparse.Namespace) -> None:
     )
 
 
+def start_discarding_proxy(gateway: Gateway) -> str:
+    """Returns the URL of a proxy that acknowledges batches itself, so only `ingest` is timed."""
+    last_sequences: dict[str, int] = {}
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+        disable_nagle_algorithm = True
+
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if batch := re.match(rb'{"producer_id":"(.*?)".{0,50}?(\d+),"no_rollback', body):
+                last_sequences[f"/v1/producers/{batch[1].decode()}"] = int(batch[2])
+                reply: dict[str, object] = {"duplicate": False}
+            else:
+                reply = gateway.fetch_json(self.path, body or None)
+            if self.path in last_sequences:
+                reply["ranges"] = [{"first": 0, "last": last_sequences[self.path]}]
+            text = json.dumps(reply)
+            header = f"HTTP/1.1 200 OK\r\nContent-Length: {len(text)}\r\n\r\n"
+            self.wfile.write((header + text).encode())
+
+        do_GET = do_POST  # noqa: N815
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return f"http://127.0.0.1:{server.server_port}"
+
+
 def run_ingest(cluster: Cluster, address: str, options: argparse.Namespace) -> None:
-    command = build_command(
-        "ingest", brokers=address, topic="payments", label="fraud", url=cluster.list_urls()[0]
-    )
+    gateway = cluster.get_gateway()
+    url = start_discarding_proxy(gateway) if options.discard else gateway.url
+    command = build_command("ingest", brokers=address, topic="payments", label="fraud", url=url)
     command += ["--until-end", *options.ingest_options]
     label_directory = cluster.directory.parent / "labels"
     if options.labels:
@@ -120,7 +152,7 @@ def run_ingest(cluster: Cluster, address: str, options: argparse.Namespace) -> N
     seconds = time.monotonic() - start_time
     if exit_status != 0:
         sys.exit(f"ingest ended with the wait status {exit_status}")
-    row_count = cluster.get_gateway().get_status()["applied_rows"]
+    row_count = options.rows if options.discard else gateway.get_status()["applied_rows"]
     table_size = sum(path.stat().st_size for path in label_directory.glob("*/table/*"))
     print(
         f"{row_count} rows in {seconds:.1f} s, {row_count / seconds:.0f} a second; "
@@ -133,7 +165,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=5_000_000)
     parser.add_argument("--partitions", type=int, default=4)
-    parser.add_argument("--server-threads", type=int, default=4)
+    parser.add_argument("--servers", type=int, default=4)
+    parser.add_argument("--discard", action="store_true", help="acknowledges rows unlearned")
     parser.add_argument("--labels", type=int, default=0, help="joins this many labels")
     parser.add_argument("ingest_options", nargs="*", help="after --")
     options = parser.parse_args()
@@ -143,7 +176,7 @@ def main() -> None:
         model.write_text(LINEAR_MODEL)
         cluster = Cluster(Path(directory) / "data")
         try:
-            cluster.start(model=model, servers=1, port=0, threads=options.server_threads)
+            cluster.start(model=model, servers=options.servers, replicas=1, port=0, threads=2)
             run_ingest(cluster, broker.address, options)
         finally:
             cluster.stop()

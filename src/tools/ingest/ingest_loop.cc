@@ -95,14 +95,13 @@ Status IngestLoop::UpdateFeeds(TimePoint now) {
 }
 
 Status IngestLoop::BuildStep(TimePoint now) {
-  // Equal times go to the partition that has waited longest.
-  using Candidate = std::tuple<int64_t, uint64_t, PartitionFeed*>;
+  // Within one second the lowest partition goes first, so a busy stream needs few batches.
+  using Candidate = std::tuple<int64_t, int32_t, PartitionFeed*>;
   std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
-  uint64_t candidate_count = 0;
   bool is_awaiting_fetch = false;
   const auto add_candidate = [&](PartitionFeed& feed) -> Status {
     ASSIGN_OR_RETURN(const std::optional<int64_t> time, feed.PeekRowTime());
-    if (time) candidates.emplace(*time, ++candidate_count, &feed);
+    if (time) candidates.emplace(*time, feed.partition().index, &feed);
     is_awaiting_fetch |= !time && feed.IsAwaitingFetch(now);
     return OkStatus();
   };

@@ -216,7 +216,7 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
         return bytes(4) + self.encode_partitions(topics, encode_result)
 
     def handle_fetch(self, request):
-        _, wait_ms, _, _, reads_committed = request.read_values("iiiib")
+        _, wait_ms, _, max_total_size, reads_committed = request.read_values("iiiib")
         sizes = []
 
         def encode_result(_name, partition, arguments):
@@ -226,7 +226,7 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
                 return struct.pack(">hqqii", error, -1, -1, 0, 0)
             stable_offset, end_offset = partition.get_stable_offset(), partition.end_offset
             visible_end = stable_offset if reads_committed else end_offset
-            data = partition.read_batches(offset, visible_end, max_size)
+            data = partition.read_batches(offset, visible_end, min(max_size, max_total_size - sum(sizes)))
             sizes.append(len(data))
             aborted = [
                 struct.pack(">qq", producer_id, first)
