@@ -1,0 +1,59 @@
+# Learning from Kafka exactly once, with late labels
+
+## The problem
+
+An ordinary consumer, which commits its offset after each acknowledgement, applied 102,800 rows for 100,200 messages after three kills. Chargebacks name a
+transaction days later, and the product could not take them at all. [docs/ingest.md](../docs/ingest.md) describes the result, and has the current figures.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where the position lives | The cluster's producer record. After a conflict or a failed fetch, a partition discards its state and asks again. | Group offsets: they do not commit with the step, or go back with a restore. |
+| The consumer group | A handle of its own that fetches nothing. Each partition has a cursor on librdkafka's simple consumer. | Fetching through the group: all partitions share one queue, so holding one back for its labels needs pause and seek around every rebalance. |
+| The identity of the brokers and the topic | Metadata of producers without rows, under ids that depend only on the stream's name | Putting it into the producer id, as first planned. A mirror would then get fresh ids and be learned again in silence, instead of stopping. |
+| A recreated topic | The timestamp and key of the first message seen, checked after every lost connection | Topic ids: librdkafka 2.0.2 has none. The end offset alone misses a topic that has grown past the position. |
+| The decision after a rollback | `--replay-undone V`, sent as `no_rollback_after` | A plain flag: left in a service's unit, it would replay the next bad feed at the automatic restart. |
+| A row that the cluster refuses | Bisecting the batch in memory | Fetching again with a smaller batch: a dozen round trips for each bad row. |
+| The store | RocksDB without a write-ahead log. Progress and labels are flushed atomically. | LevelDB has no merge operator, compaction filter or partitioned filters. It was not measured. |
+| Counting late labels | A second column family with the learned ids | Counting unmatched labels: with several processes, most belong to the others. |
+
+RocksDB costs every start of `neurocut` about 4 ms and 8 MB of mostly shared pages (an empty program: 3.2 ms without it, 7.3 ms with it, 5.1 ms linked statically). It stays a shared library, so that Debian's fixes reach it.
+
+## Ways to teach negatives
+
+The first design closed a window when every labels partition had a later message. Each of these passes that rule, and now has a test:
+
+- A label with misspelled keys has a time and no id, like a heartbeat. So a heartbeat may have no other key.
+- With a dead-letter topic, a wrong `--label` moves every chargeback there while heartbeats go on. So a run of malformed labels stops the partition.
+- A label from the year 2100 closes every window.
+- An added labels partition is unknown to the reader. So the partition count is queried after the reads, before the watermark advances.
+- Retention deletes labels before a new process reads them.
+- A feed resumes after a stall, and its first label has the present Kafka timestamp while the backlog is still on its way. Letting only heartbeats close windows would be simplest, but would stall
+  a busy feed that sends none. So labels after a gap count only after a heartbeat or an hour. A backlog that takes longer than that to send still needs `--time-field`.
+
+## Speed
+
+Rows of 48 fields, on four cores of a machine with a load average of 25 to 90. Single runs unless a range is given.
+
+| Change | Thousand rows a second |
+|---|---|
+| One thread, default steps of 800 rows, one server on the same cores | 50 |
+| Steps of 4,000 rows | 60, at 9.6 µs of CPU a row, three quarters of it in parsing. One thread thus cannot pass 105. |
+| Parsing chunks of 512 messages on four threads | 87 |
+| That, with a proxy that discards the batches: 4 partitions; 100 partitions | 158 and 197; 58 |
+| Equal seconds go to the lowest partition instead of round robin, so a step has few batches | 180 and 208; 133 |
+
+With a real cluster on 12 shared cores, one server gave 80 with one saturated thread, six servers with steps of 8,000 gave 113, and four with steps of 10,000 gave 138.
+The goal of 160 through a real cluster was not reached on this machine, and an idle one was not tried.
+
+While 100 million labels loaded, memory rose from 1.14 GB at 46 million to 1.30 GB at 90 million and then stayed there. Our guess is that the block cache was filling with filters.
+The lookups raised it to 1.57 GB.
+
+## What failed
+
+- Debian 12's `prometheus::Exposer` answers 404 in a minimal program, and aborted ours with a smashed stack at the first scrape. The metrics are served with Beast.
+- The mock cluster keeps 5 MB a partition, delivers aborted transactions, and cannot compact, add partitions or use TLS. No production broker is among Debian's or conda-forge's packages. A fake behind a
+  C++ interface would have skipped the part most likely to be wrong, which is how librdkafka reports markers and ends. So the tests have a broker of 300 lines that speaks the wire protocol.
+- The mock takes 3 s to form a group, and silently drops a member with a shorter session timeout.
+- Two stalls at 100 partitions were faults of the benchmark. Its proxy did not record offsets, so idle partitions started again; and its broker ignored `fetch.max.bytes`.
