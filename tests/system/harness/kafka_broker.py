@@ -226,7 +226,9 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
                 return struct.pack(">hqqii", error, -1, -1, 0, 0)
             stable_offset, end_offset = partition.get_stable_offset(), partition.end_offset
             visible_end = stable_offset if reads_committed else end_offset
-            data = partition.read_batches(offset, visible_end, min(max_size, max_total_size - sum(sizes)))
+            data = partition.read_batches(
+                offset, visible_end, min(max_size, max_total_size - sum(sizes))
+            )
             sizes.append(len(data))
             aborted = [
                 struct.pack(">qq", producer_id, first)
