@@ -8,8 +8,8 @@
 
 namespace neurocut::state {
 
-// Replaces a lost or unscrubbed copy of a snapshot: it reads the chain of files that the
-// coordinator names from another server, and stores all their chunks as one file.
+// Replaces a lost or unscrubbed copy of a snapshot: it reads the checkpoint that the
+// coordinator names from another server, and stores all its chunks as one file.
 class SnapshotCopier {
  public:
   // The arguments must outlive this object.

@@ -8,7 +8,7 @@
 namespace neurocut::training {
 namespace {
 
-// The longest chain of files takes about twice the memory of a partition whose every cell changed.
+// One checkpoint takes at most about 2.5 times the memory of a partition whose every cell changed.
 constexpr uint64_t kDefaultBudgetToMemoryRatio = 3;
 constexpr uint64_t kMinDefaultBudgetBytes = 1'000'000'000;
 

@@ -34,7 +34,7 @@ class SnapshotPlanner {
                      wire::AdminState& state) const;
 
  private:
-  // On the server that holds the most of them. A file in several chains counts for each.
+  // On the server that holds the most of them. A file of several snapshots counts for each.
   uint64_t GetMaxServerBytes(const std::vector<uint64_t>& state_versions) const;
 
   runtime::Environment& environment_;
