@@ -173,8 +173,8 @@ MUTATIONS = [
     (
         "keep one copy of a checkpoint",
         "training/checkpoint_inventory.cc",
-        "std::min<size_t>(2, ",
-        "std::min<size_t>(1, ",
+        "value_or(domain)) return 2;",
+        "value_or(domain)) return 1;",
     ),
 ]
 

@@ -171,7 +171,7 @@ def test_request_ids_outlast_a_resize(start_cluster):
     output = cluster.run_client("training", "resume", request_id="job-17").stdout
     cluster.run_client("training", "pause")
     cluster.stop()
-    cluster.start(replicas=2, port=0)
+    cluster.start(partitions=2, port=0)
     repeated_output = cluster.run_client("training", "resume", request_id="job-17").stdout
     assert repeated_output.splitlines()[0] == output.splitlines()[0]
     assert cluster.get_gateway().fetch_json(STATE_PATH)["paused"]

@@ -104,6 +104,6 @@ def test_final_pause_refuses_a_resize_and_its_refusals_stay_behind(start_cluster
     assert "final export" in old.run_client(*pause, check=False).stderr
     old.run_client("export", "--final", tmp_path / "second")
     old.stop()
-    assert "final export" in old.start(replicas=2, check=False).stderr
+    assert "final export" in old.start(partitions=2, check=False).stderr
     new = start_cluster(model=tmp_path / "second", servers=1)
     assert 'Producer "faulty" is paused' in new.run_client(*pause).stdout

@@ -15,7 +15,7 @@ def flip_bit(path):
 def test_changed_settings_are_not_mirrored(start_cluster):
     cluster = start_cluster(servers=1)
     cluster.stop()
-    cluster.start(replicas=2)
+    cluster.start(partitions=2)
     cluster.stop()
     shutil.rmtree(cluster.directory / "cluster/model-mirror")
     path = cluster.directory / "cluster/model/model.toml"
@@ -38,7 +38,7 @@ def test_damaged_model_files_are_restored(start_cluster, tmp_path, origin):
         shutil.rmtree(tmp_path / "export")
     else:
         cluster.stop()
-        cluster.start(replicas=2)
+        cluster.start(partitions=2)
     cluster.get_gateway().train_batch(make_batch(1))
     expected_state = cluster.get_gateway().get_model_state()
     cluster.stop()

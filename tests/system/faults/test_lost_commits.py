@@ -614,7 +614,7 @@ def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_pa
         cluster.start()
         assert client.get_applied_sequences("ledger") == [range(30)]
         cluster.stop()
-        cluster.start(servers=2, replicas=2)
+        cluster.start(partitions=2)
         assert client.get_applied_sequences("ledger") == [range(30)]
 
         cluster.stop()
@@ -632,9 +632,9 @@ def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_pa
                 lambda: cluster.get_gateway().get_status()["version"] > seen_version + 30,
                 "the versions are reused",
             )
-        for server_count in (2, 1):
+        for partition_count in (2, 1):
             cluster.stop()
-            cluster.start(servers=server_count, replicas=server_count)
+            cluster.start(partitions=partition_count)
             with pytest.raises(NeurocutError, match="lost_commits"):
                 send_batch(client, 30)
         assert cluster.get_gateway().get_status()["applied_rows"] == 0
@@ -644,7 +644,7 @@ def test_client_notices_a_data_directory_that_was_put_back(start_cluster, tmp_pa
         with pytest.warns(ClusterChangedWarning):
             new_id = client.score_rows(PROBE_ROWS).cluster_id
     cluster.stop()
-    cluster.start(servers=2, replicas=2)
+    cluster.start(partitions=2)
     assert get_cluster_id(cluster) == new_id
 
 
