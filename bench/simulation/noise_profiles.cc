@@ -81,7 +81,7 @@ std::unique_ptr<NoisyHosts> StartSlowGroup(Scheduler& scheduler, SimulatedCluste
 // The mean wakeup delay at `quantile` of the hosts (journal/wakeup-delays.md).
 Duration GetMeanWakeupDelay(double quantile) {
   constexpr auto kPoints = std::to_array<std::pair<double, double>>(
-      {{0, 0.01}, {0.5, 0.1}, {0.75, 0.35}, {0.84, 0.7}, {0.9, 1.4}, {1, 1.6}});
+      {{0, 0.01}, {0.5, 0.1}, {0.75, 0.35}, {0.84, 0.7}, {0.9, 1.6}, {1, 1.9}});
   const auto* upper =
       std::ranges::upper_bound(kPoints, quantile, {}, &std::pair<double, double>::first);
   const auto* lower = std::prev(upper);
@@ -98,7 +98,11 @@ std::unique_ptr<NoisyHosts> StartWakeupDelays(Scheduler& scheduler, SimulatedClu
     if (cluster.topology().GetRole(node) == runtime::Role::kServer) continue;
     quantile = std::fmod(quantile + std::numbers::phi, 1);
     cluster.GetMachine(node).cpu->set_mean_wakeup_delay(GetMeanWakeupDelay(quantile));
+    cluster.GetMachine(node).cpu->StopStalls();
   }
+  // The usual link delays include the wakeups of a median host.
+  cluster.network().conditions().min_delay = 450us;
+  cluster.network().conditions().max_delay = 1000us;
   return MakeHostProfile({.gateways = {}, .controllers = {}})(scheduler, cluster, seed);
 }
 

@@ -47,6 +47,10 @@ class SimulatedCpu {
   TimePoint ChargeMessage(Thread thread, uint64_t byte_count);
   // Takes `duration` from every core, after the work that it has been charged.
   void AddStall(Duration duration);
+  // Ends the cost model's own stalls.
+  void StopStalls() {
+    for (Core& core : cores_) core.stall_start_time = core.stall_end_time = kDistantFuture;
+  }
   // Charges the event loop.
   void ChargeWork(const runtime::WorkCounters& work);
   // The time at which the event loop has done its charges and, without stalls, `uncharged_work`.
