@@ -57,6 +57,9 @@ class Worker {
  public:
   Worker(ServerContext& server, std::optional<transport::TlsContext> tls)
       : tls_(std::move(tls)),
+        own_io_context_(server.options.io_context == nullptr ? std::make_unique<asio::io_context>(1)
+                                                             : nullptr),
+        io_context_(own_io_context_ ? *own_io_context_ : *server.options.io_context),
         context_{server,
                  std::make_shared<ReplyInbox>(
                      [this] { asio::post(io_context_, [this] { DeliverReplies(context_); }); },
@@ -82,6 +85,7 @@ class Worker {
 
   void Start() {
     ScheduleExpiry();
+    if (!own_io_context_) return;
     thread_ = std::jthread([this] {
       pthread_setname_np(pthread_self(), "http");
       io_context_.run();
@@ -89,7 +93,7 @@ class Worker {
   }
 
   void Stop() {
-    io_context_.stop();
+    if (own_io_context_) io_context_.stop();
     if (thread_.joinable()) thread_.join();
   }
 
@@ -162,7 +166,8 @@ class Worker {
   }
 
   const std::optional<transport::TlsContext> tls_;
-  asio::io_context io_context_{1};
+  const std::unique_ptr<asio::io_context> own_io_context_;  // Null without a thread of its own.
+  asio::io_context& io_context_;
   asio::steady_timer expiry_timer_{io_context_};
   ThreadContext context_;
   std::vector<runtime::ScoreCall> queued_scores_;
@@ -228,7 +233,9 @@ class ThreadedServer final : public HttpServer {
  private:
   static std::vector<std::unique_ptr<Worker>> CreateWorkers(
       ServerContext& context, const std::optional<transport::TlsContext>& tls) {
-    std::vector<std::unique_ptr<Worker>> workers(std::max<size_t>(context.options.thread_count, 1));
+    std::vector<std::unique_ptr<Worker>> workers(
+        context.options.io_context != nullptr ? 1
+                                              : std::max<size_t>(context.options.thread_count, 1));
     for (auto& worker : workers) worker = std::make_unique<Worker>(context, tls);
     return workers;
   }

@@ -20,12 +20,19 @@
 #include "transport/address.h"
 #include "transport/credentials.h"
 
+namespace boost::asio {
+class io_context;  // NOLINT(readability-identifier-naming)
+}
+
 namespace neurocut::api {
 
 struct HttpServerOptions {
   // Port 0 picks a free port. An address beyond loopback requires `tls` and `tokens`.
   transport::Address address = {"127.0.0.1", 8470};
   size_t thread_count = 1;
+  // Optional. If set, the server has no serving thread, and its handlers run in this context. One
+  // thread must run it, and must have stopped for good before the server is destroyed.
+  boost::asio::io_context* io_context = nullptr;
   std::optional<transport::TlsFiles> tls;
   // If empty, requests need no token.
   std::vector<BearerToken> tokens;
@@ -50,8 +57,7 @@ struct HttpServerOptions {
   HttpLimits limits;
 };
 
-// Serves on threads of its own from Start until destruction. The destructor closes all
-// connections and joins the threads.
+// Serves from Start until destruction. The destructor closes all connections and joins the threads.
 class HttpServer {
  public:
   // `service` must be thread-safe and outlive the server. It may run or destroy reply handlers on

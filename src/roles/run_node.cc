@@ -61,6 +61,10 @@ struct NodeContext {
   std::function<void()>& on_configuration;  // Likewise.
 };
 
+size_t CountHostNodes(const cluster::ClusterConfig& config, const cluster::NodeConfig& node) {
+  return std::ranges::count(config.ListPresentNodes(), node.host, &cluster::NodeConfig::host);
+}
+
 // A controller and its etcd member share one event loop.
 class ControllerProcess final : public runtime::Node {
  public:
@@ -339,6 +343,17 @@ void DrainOnSignal(boost::asio::signal_set& signals, api::HttpServer& server,
   });
 }
 
+// Each hand-off between threads can wait for a busy host (journal/wakeup-delays.md). With many
+// partitions, HTTP adds little to the event loop's work, and the network stack needs the other
+// cores of a small machine. On a shared host, an HTTP thread uses the cores that others leave idle.
+bool ServesClientsOnEventLoop(const NodeContext& context) {
+  constexpr uint32_t kMinPartitionCount = 16;
+  const size_t max_thread_count =
+      context.loop.topology().partition_count >= kMinPartitionCount ? 3 : 1;
+  return context.thread_count <= max_thread_count &&
+         CountHostNodes(context.config, context.node) == 1;
+}
+
 // `restart_loss` is the accepted loss for which the gateway starts again, on entry and on return.
 Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>& restart_loss) {
   ASSIGN_OR_RETURN(const auto root, transport::OpenPosixDirectory(context.options.data_directory));
@@ -360,6 +375,10 @@ Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>&
       .model_fingerprint = context.network.GetFingerprint(),
       .collect_extra_metrics = [&loop = context.loop] { return CollectTransportMetrics(loop); },
       .post_to_service = std::bind_front(&transport::EventLoop::Post, &context.loop)};
+  if (ServesClientsOnEventLoop(context)) {
+    http_options.io_context = &context.loop.io_context();
+    http_options.post_to_service = nullptr;
+  }
   http_options.limits.score_latency_target = context.loop.tuning().scoring.score_latency_target;
   ASSIGN_OR_RETURN(http_options.model_text,
                    cluster::ReadModelText(context.config_directory / context.config.model_path));
@@ -496,10 +515,8 @@ StatusOr<bool> RunNodeOnce(const NodeOptions& options,
 
   size_t thread_count = options.thread_count != 0 ? options.thread_count : node.thread_count;
   if (thread_count == 0) {
-    const size_t host_node_count =
-        std::ranges::count(config.ListPresentNodes(), node.host, &cluster::NodeConfig::host);
-    thread_count =
-        cluster::ChooseThreadCount(config, node, CountAvailableCores() / host_node_count);
+    thread_count = cluster::ChooseThreadCount(config, node,
+                                              CountAvailableCores() / CountHostNodes(config, node));
   }
   const NodeContext context{options,       config,           node, *network,
                             *loop,         config_directory, tls,  thread_count,
