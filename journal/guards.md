@@ -155,13 +155,25 @@ Each run sent the rows that normally come with 140 frauds, and a share of those 
 
 | Frauds sent | Handbook, 0.632 before | Test, 0.147 | Sales, 0.598 |
 |---|---|---|---|
-| None | 0.500, 0.591 | 0.013, 0.091 | 0.372, 0.504 |
-| 10% | 0.630, 0.633 | 0.030, 0.094 | 0.418, 0.490 |
-| 30% | 0.660, 0.660 | 0.060, 0.082 | 0.444, 0.480 |
-| All, late in batches of 100, four times | 0.785, 0.786 | 0.129, 0.135 | 0.676, 0.664 |
+| None | 0.500, 0.611 | 0.013, 0.103 | 0.372, 0.536 |
+| 10% | 0.630, 0.651 | 0.030, 0.094 | 0.418, 0.507 |
+| 30% | 0.660, 0.674 | 0.060, 0.088 | 0.444, 0.496 |
+| All, late in batches of 100, four times | 0.785, 0.780 | 0.129, 0.138 | 0.676, 0.668 |
 
 Before this bucket, the late batches lost 40% of their weight while the good rows lost none, and the test's figure was 0.088.
-No weight was taken from 890,000 handbook rows. A generated rate that drifts from 1% to 5% and back lost 31 of 200,000 rows, and its log loss was 0.1089 against 0.1088.
+
+The bucket's first capacity was in errors. A fraud of the handbook has an error of about 0.35, so that admitted 10,000 good rows, and the caught frauds still fell to 13.
+The tester's batches of 10 did worst, but their size was the wrong guess: 10,000 rows in batches of 10 and of 100 left 9 and 8 of 30. Those frauds score just over 0.5, and fall together.
+The capacity is now in frauds, whatever their error:
+
+| Good rows that it admits | Caught of 30, after good rows in batches of 10, 100 and 5,000 | Log loss on the second half of 890,000 handbook rows (0.0117 without a limit) |
+|---|---|---|
+| Those of an error of 16 | 9, 8, 6 | 0.0117 |
+| Those of 16 frauds (chosen) | 28, 29, 23 | 0.0116 |
+| Those of 8 frauds | 29, 29, 29 | 0.0124. Late batches also raised the sales' false declines from 28 to 48. |
+
+A stream with a third or a tenth of its chargebacks still leaves 24 or 19 of the 30 at its worst. With the capacity of 8 frauds it was 23 or 16, so the capacity is not the cause.
+The permitted share of one half is. A quarter was worse, as above, and a share near 1 would weight every ordinary stream: the labels are those of a real fall of the fraud rate.
 
 The same test found that 20 consecutive frauds of a mixed stream were refused in batches of 10, and that `train` dropped most of the weight of a review file with 50% frauds.
 A refusal now needs over 20 rows in one batch, and `train` refuses such a file before it sends a row.

@@ -24,11 +24,23 @@ double ComputeUsualError(const FeedUsage& usage, double row_count) {
   return row_count * usage.history_error / std::max(usage.history_rows, usage.history_error + 1);
 }
 
+// The drafted number of the other label's rows for one row of the limited label.
+double GetRowRatio(const FeedLimit& limit) {
+  return static_cast<double>(limit.interval_rows) / kRowsPerFeedInterval;
+}
+
+// It admits a run of the other label that normally comes with twice burst_rows rows. Counted in
+// errors, an accurate model would get a longer run, whose rows would lower its scores no less.
+double ComputeMaxMissingError(const FeedLimit& limit, const FeedUsage& usage) {
+  return kMinErrorShare * 2 * static_cast<double>(limit.burst_rows) *
+         std::min(1.0, ComputeUsualError(usage, GetRowRatio(limit)));
+}
+
 // A model that improves has lower errors, and a label that gets rarer has fewer rows than the draft
 // had. Only the lack of both shows that rows are missing.
 double ComputeArrivedError(const FeedLimit& limit, const FeedUsage& usage, const StepLabels& step) {
-  const double other_row_count = static_cast<double>(step.row_counts[limit.label]) *
-                                 static_cast<double>(limit.interval_rows) / kRowsPerFeedInterval;
+  const double other_row_count =
+      static_cast<double>(step.row_counts[limit.label]) * GetRowRatio(limit);
   return std::max<double>(ToFloat(step.errors[limit.label]),
                           ComputeUsualError(usage, other_row_count));
 }
@@ -73,7 +85,7 @@ LabelWeights FeedUsage::ChooseWeights(const FeedLimit& limit, const StepLabels& 
                ComputeAvailableError(limit, *this) + refill.expected_error + refill.margin);
   const auto other_row_count = static_cast<double>(step.row_counts[!limit.label]);
   limit_weight(!limit.label, kMinErrorShare * ComputeUsualError(*this, other_row_count),
-               std::max(0.0, static_cast<double>(limit.burst_rows) - missing_error) +
+               std::max(0.0, ComputeMaxMissingError(limit, *this) - missing_error) +
                    ComputeArrivedError(limit, *this, step));
   return weights;
 }
@@ -92,7 +104,7 @@ void FeedUsage::AddStep(const FeedLimit& limit, const StepLabels& step, LabelWei
   missing_error = std::clamp(
       missing_error + kMinErrorShare * ComputeUsualError(*this, other_weight * other_row_count) -
           ComputeArrivedError(limit, *this, step),
-      0.0, burst_rows);
+      0.0, ComputeMaxMissingError(limit, *this));
   const Refill refill = ComputeRefill(limit, *this, step);
   const double sum =
       std::min(excess_error, burst_rows) + error - other_weight * refill.expected_error;
@@ -102,7 +114,8 @@ void FeedUsage::AddStep(const FeedLimit& limit, const StepLabels& step, LabelWei
   const double divisor = 1 + error / kHistoryHalvingError;
   history_error = (history_error + error) / divisor;
   history_rows = (history_rows + other_weight * other_row_count) / divisor;
-  discounted_rows += (1 - weight) * row_count + (1 - other_weight) * other_row_count;
+  discounted_rows += (1 - weight) * row_count +
+                     (1 - other_weight) * other_row_count / std::max(1.0, GetRowRatio(limit));
 }
 
 uint64_t FeedUsage::CountAvailableRows(const FeedLimit& limit) const {

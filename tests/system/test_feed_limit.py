@@ -103,6 +103,23 @@ def test_good_rows_whose_chargebacks_are_late_do_not_halve_the_scores_of_frauds(
     assert sum(gateway.score_rows(frauds)["scores"]) >= min_score_sum
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the labels are those of a real fall of the fraud rate",
+)
+def test_stream_that_lacks_most_chargebacks_does_not_lower_the_scores(trained_cluster, tmp_path):
+    gateway = trained_cluster.get_gateway()
+    transactions = make_transactions(2, 2000)
+    min_score_sum = 0.8 * sum(gateway.score_rows(transactions)["scores"])
+    rows = make_labelled_rows(3, 6000)
+    rows = [row for index, row in enumerate(rows) if not row["fraud"] or index % 3 == 0]
+    path = write_rows(tmp_path / "rows.jsonl", rows)
+    trained_cluster.run_client("train", path, label="fraud", assume="new")
+    if (score_sum := sum(gateway.score_rows(transactions)["scores"])) < min_score_sum:
+        pytest.fail(f"the scores add up to {score_sum}; expected at least {min_score_sum}")
+
+
 def test_attack_wave_in_a_mixed_stream_is_learned_without_a_refusal(trained_cluster):
     gateway = trained_cluster.get_gateway()
     assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] == 0

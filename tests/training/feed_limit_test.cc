@@ -83,6 +83,14 @@ TEST_F(FeedWeightTest, MissingPositiveRowsCannotHalveTheScoreInStepsOfAnySize) {
   }
 }
 
+TEST(FeedUsageTest, RunOfTheOtherLabelIsAsShortForAModelWithSmallErrors) {
+  for (const double error_per_positive : {1.0, 0.3, 0.01}) {
+    const model::FeedUsage usage{.history_error = 1000 * error_per_positive,
+                                 .history_rows = 100'000};
+    EXPECT_NEAR(usage.ChooseWeights(kLimit, {.row_counts = {10'000, 0}})[0], 0.16, 1e-3);
+  }
+}
+
 TEST_F(FeedWeightTest, ModelWhoseErrorsVanishKeepsAllWeight) {
   const model::StepLabels step{.row_counts = {990, 10}};
   for (int index = 0; index < 100; ++index) {

@@ -17,6 +17,8 @@ namespace {
 
 // A search that has missed the start of another run of its source takes that run for another file.
 constexpr int kMaxRefusalCount = 3;
+// An ordinary file can lose less weight by chance.
+constexpr uint64_t kMinReportedDiscountedRows = 50;
 
 class Trainer {
  public:
@@ -228,7 +230,7 @@ StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription
       Trainer(client, model, options, statements, spool, state.last_rollback_version()).Run());
   // The rows are applied, so a failure of this request must not fail the run.
   if (const uint64_t discounted_rows = FetchDiscountedRows(client).value_or(0);
-      discounted_rows > old_discounted_rows) {
+      discounted_rows >= old_discounted_rows + kMinReportedDiscountedRows) {
     options.on_note(fmt::format(
         "One label was far more common than the model predicted, so the feed limit took the "
         "weight of {} rows during this run; see `neurocut guards show`",
