@@ -92,6 +92,25 @@ TEST(ReconfigurationTest, RemovalWaitsWhileItsGroupHasLostAnotherServer) {
                     });
 }
 
+TEST(ReconfigurationTest, RemovalWaitsUntilOtherServersHaveTheCopies) {
+  RunChangeScenario({.partition_count = 1}, [](Simulation& run, AdminClient& admin,
+                                               NodeChanges& changes) {
+    const uint64_t snapshot =
+        admin.Commit(MakeAdminRequest(wire::AdminRequest::CREATE_SNAPSHOT)).snapshot_version();
+    const std::vector<NodeId> first_servers = run.cluster.topology().servers();
+    SimulatedDisk& disk = run.cluster.GetMachine(NodeId(run.cluster.topology().node_count())).disk;
+    disk.set_full(true);
+    admin.Commit(MakeChangeRequest(changes.MakeAddition(2)));
+    changes.ExpectCompletion();
+    admin.Commit(MakeRemoval(run, first_servers));
+    run.scheduler.RunFor(10s);
+    EXPECT_EQ(run.cluster.topology().server_count(), 5);
+    disk.set_full(false);
+    changes.ExpectCompletion();
+    admin.Commit(MakeAdminRequest(wire::AdminRequest::ROLLBACK, snapshot));
+  });
+}
+
 TEST(RepairTest, GroupRegainsReplicasAndItsLostServersMayReturn) {
   RunChangeScenario({.partition_count = 3, .replica_count = 4, .repair_delay = kRepairDelay},
                     [](Simulation& run, AdminClient&, NodeChanges& changes) {
