@@ -246,7 +246,7 @@ void CheckpointWriter::EndStream() {
   if (!stream_->request.checkpoint_replicas.empty()) {
     AddOwnFile(stream_->request.state->version(), stream_->id);
   }
-  last_file_.emplace();
+  last_file_ = LastFile();
   if (stream_->parent) {
     last_file_->increment_cell_count =
         stream_->cell_count - std::min(stream_->cell_count, stream_->image_planner->cell_count());
