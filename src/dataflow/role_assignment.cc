@@ -9,6 +9,9 @@ namespace {
 
 // A late scoring request needs a second scorer.
 constexpr uint32_t kMinDividedGroupSize = 3;
+// Gateways send most of a group's scores to its one or two fastest scorers. With a quarter of a
+// larger group, this many leave them that choice.
+constexpr uint32_t kSufficientScorerCount = 3;
 // A router's position stays within the intervals of this many trainers while their weights change
 // or one of them is missing.
 constexpr size_t kTrainersPerRouter = 3;
@@ -74,8 +77,8 @@ void RoleAssignment::AssignRoles() {
 
 uint32_t RoleAssignment::CountTrainers(PartitionId partition) const {
   const uint32_t group_size = active_members_[partition.value()].size();
-  return has_dedicated_trainers_ && group_size >= kMinDividedGroupSize ? group_size * 3 / 5
-                                                                       : group_size;
+  if (!has_dedicated_trainers_ || group_size < kMinDividedGroupSize) return group_size;
+  return std::max(group_size * 3 / 5, std::min(group_size - kSufficientScorerCount, group_size * 3 / 4));
 }
 
 uint32_t RoleAssignment::GetActiveIndex(NodeId server) const {

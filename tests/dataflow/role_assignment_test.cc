@@ -88,6 +88,14 @@ TEST(RoleAssignmentTest, EveryServerGetsTheWorkOfItsRoleOnly) {
   });
 }
 
+TEST(RoleAssignmentTest, LargeGroupKeepsThreeScorersOrAQuarter) {
+  for (const auto& [group_size, scorer_count] : {std::pair(3U, 2), {5, 2}, {6, 3}, {9, 3}, {12, 3}, {14, 4}, {20, 5}}) {
+    const Topology topology{runtime::ReplicaGroups(20, group_size)};
+    const RoleAssignment roles(topology, {});
+    EXPECT_EQ(roles.GetRoute(topology.GetGateway(0), PartitionId(0)).preferred_count, scorer_count);
+  }
+}
+
 TEST(RoleAssignmentTest, ServersOfALargeClusterKeepFewLinks) {
   const Topology topology{runtime::ReplicaGroups(40, 10)};
   const RoleAssignment roles(topology, {});
