@@ -35,9 +35,11 @@ size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_
   const uint64_t small_count =
       std::min({router_count, kMaxSmallPassRequestCount / partition_count,
                 total_size * kMaxToSmallPassSizeRatio / tuning.steps.max_training_pass_size});
-  return std::max({uint64_t{1}, min_count, has_backlog ? 0 : small_count,
-                   std::min({DivideRoundingUp(usual_size_count, router_count) * router_count,
-                             min_size_count, balanced_count})});
+  uint64_t count = std::min({DivideRoundingUp(usual_size_count, router_count) * router_count,
+                             min_size_count, balanced_count});
+  // A step would wait for the routers with one pass more than the others.
+  if (count > router_count) count -= count % router_count;
+  return std::max({uint64_t{1}, min_count, has_backlog ? 0 : small_count, count});
 }
 
 std::vector<float> AssignPositions(std::span<const double> router_positions, size_t pass_count) {

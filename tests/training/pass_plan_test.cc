@@ -45,6 +45,12 @@ TEST(PassPlanTest, RepeatedSplittingEndsAndKeepsEveryRowOnceAndInOrder) {
   }
 }
 
+TEST(PassPlanTest, RoutersOfALargeStepGetEquallyManyPasses) {
+  for (uint64_t size = 100'000; size < 250'000; size += 10'000) {
+    EXPECT_EQ(ChoosePassCount({}, size, /*router_count=*/250, /*partition_count=*/40) % 250, 0);
+  }
+}
+
 TEST(PassPlanTest, SmallBatchesStayWholeInPassesOfAboutEqualSize) {
   PassPlan batches;
   for (size_t index = 0; index < 100; ++index) batches.push_back({index, 0, 10, 10});
