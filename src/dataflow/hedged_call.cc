@@ -29,7 +29,7 @@ bool HedgedCall::IsExhausted() const {
 TimePoint HedgedCall::GetHedgeTime(Duration hedge_delay) const {
   const TimePoint usual_time = send_time_ + hedge_delay;
   const TimePoint time = scheduled_hedge_time_.value_or(usual_time);
-  return budget_.has_surplus() ? time : std::max(time, usual_time);
+  return std::max({time, min_hedge_time_, budget_.has_surplus() ? time : usual_time});
 }
 
 bool HedgedCall::IsUnresponsive(NodeId node) const {
@@ -102,11 +102,13 @@ TimePoint HedgedCall::Advance(bool may_hedge, absl::FunctionRef<void(NodeId)> se
   return next_time;
 }
 
-void HedgedCall::HandleReply(NodeId node) {
+std::optional<Duration> HedgedCall::HandleReply(NodeId node) {
   const auto request = std::ranges::find(pending_, node, &Request::node);
-  if (request == pending_.end()) return;
-  selector_.RecordReply(node, selector_.detector().GetTime() - request->send_time);
+  if (request == pending_.end()) return std::nullopt;
+  const Duration latency = selector_.detector().GetTime() - request->send_time;
+  selector_.RecordReply(node, latency);
   pending_.erase(request);
+  return latency;
 }
 
 bool HedgedCall::HandleRefusal(NodeId node) {

@@ -39,7 +39,10 @@ class HedgedCall {
   void ScheduleHedge(TimePoint time) {
     if (pending_.size() == 1) scheduled_hedge_time_ = time;
   }
-  void HandleReply(NodeId node);
+  // No hedge precedes `delay` after the first request, unless the awaited nodes are unresponsive.
+  void SetMinHedgeDelay(Duration delay) { min_hedge_time_ = start_time_ + delay; }
+  // Returns the time since `node` got the request, if that was pending.
+  std::optional<Duration> HandleReply(NodeId node);
   // Returns false if `node` had no pending request.
   bool HandleRefusal(NodeId node);
 
@@ -62,6 +65,7 @@ class HedgedCall {
   runtime::ServerSet asked_nodes_;    // Emptied by a resend that finds no other node.
   TimePoint send_time_ = kDistantPast;
   std::optional<TimePoint> scheduled_hedge_time_;  // Until the next request.
+  TimePoint min_hedge_time_ = kDistantPast;
   TimePoint resend_time_;
   bool has_reached_resend_time_ = false;
 };

@@ -7,9 +7,14 @@
 namespace neurocut::dataflow {
 namespace {
 
-// Bounds the effect of one stall, and keeps a slow server in use, so that it is still measured.
+// Keeps a slow server in use, so that it is still measured.
 constexpr double kMaxCostRatio = 3;
-constexpr double kSmoothingFactor = 0.15;
+// Bounds the effect of one stall.
+constexpr double kMaxLatencyRatio = 2;
+// The exponents of a step's correction, and of the cost's decay towards 1. Without the decay, a server
+// whose latency does not depend on its load, such as a distant one, would lose most of its work.
+constexpr double kCorrectionExponent = 0.25;
+constexpr double kDecayExponent = 0.05;
 constexpr double kUnitWeight = 64;
 
 int GetWeight(std::string_view weights, NodeId server) {
@@ -18,22 +23,15 @@ int GetWeight(std::string_view weights, NodeId server) {
 
 }  // namespace
 
-void ReplicaWeights::ObserveStep(const std::map<NodeId, Duration>& pass_durations) {
-  struct GroupSums {
-    double seconds = 0;
-    double cost = 0;
-  };
-  std::vector<GroupSums> groups(topology_.partition_count);
-  for (const auto& [server, duration] : pass_durations) {
-    GroupSums& group = groups[topology_.GetPartition(server).value()];
-    group = {group.seconds + ToSeconds(duration), group.cost + costs_[server]};
-  }
-  for (const auto& [server, duration] : pass_durations) {
-    const GroupSums& group = groups[topology_.GetPartition(server).value()];
-    if (group.seconds == 0) continue;
-    const double sample = ToSeconds(duration) / group.seconds * group.cost;
+void ReplicaWeights::ObserveStep(const std::map<NodeId, LatencySum>& latencies) {
+  std::vector<LatencySum> groups(topology_.partition_count);
+  for (const auto& [server, sum] : latencies) groups[topology_.GetPartition(server).value()] += sum;
+  const auto get_mean = [](const LatencySum& sum) { return ToSeconds(sum.duration / sum.request_count + 1us); };
+  for (const auto& [server, sum] : latencies) {
+    const double ratio = get_mean(sum) / get_mean(groups[topology_.GetPartition(server).value()]);
     double& cost = costs_[server];
-    cost += kSmoothingFactor * (std::clamp(sample, 1 / kMaxCostRatio, kMaxCostRatio) - cost);
+    cost *= std::pow(std::clamp(ratio, 1 / kMaxLatencyRatio, kMaxLatencyRatio), kCorrectionExponent) / std::pow(cost, kDecayExponent);
+    cost = std::clamp(cost, 1 / kMaxCostRatio, kMaxCostRatio);
   }
 }
 

@@ -18,14 +18,26 @@
 
 namespace neurocut::dataflow {
 
-// The coordinator's estimate of each server's speed, relative to its group.
+struct LatencySum {
+  LatencySum& operator+=(const LatencySum& other) {
+    duration += other.duration;
+    request_count += other.request_count;
+    return *this;
+  }
+
+  Duration duration{};
+  int64_t request_count = 0;
+};
+
+// Moves work within each group until its servers answer the routers about equally fast. A server's
+// own busy time would omit its network stack and its routing, which cost as much as its computation.
 class ReplicaWeights {
  public:
   // `topology` must outlive this object.
   explicit ReplicaWeights(const runtime::Topology& topology) : topology_(topology) {}
 
-  // `pass_durations` has each server's mean time for one pass of a step, if it had any.
-  void ObserveStep(const std::map<NodeId, Duration>& pass_durations);
+  // `latencies` covers the forward requests of a step, and has no server without one.
+  void ObserveStep(const std::map<NodeId, LatencySum>& latencies);
   // One byte for each server. It is 0 outside `trainers`.
   std::string EncodeWeights(const runtime::ServerSet& trainers) const;
 

@@ -6,6 +6,14 @@
 #include "dataflow/replica_weights.h"
 
 namespace neurocut::dataflow {
+namespace {
+
+// A group that is busier than the others is late in every hop. Hedges would only add to its work,
+// so they wait for this multiple of its usual latency (journal/large-steps.md).
+constexpr int kGroupLatencyHedgeFactor = 2;
+constexpr int kGroupLatencySmoothingDivisor = 3;
+
+}  // namespace
 
 RoutedPass::RoutedPass(Router& router, PassOptions options, PassInput input)
     : router_(router),
@@ -71,6 +79,9 @@ void RoutedPass::StartHop() {
           hop.is_backward ? stage_servers_[hop.stage_index][index]
                           : AssignReplica(router_.detector_.topology().ListGroupMembers(partition),
                                           options_.server_weights, options_.position));
+      if (IsRetainedForwardHop()) {
+        call.hedged->SetMinHedgeDelay(kGroupLatencyHedgeFactor * router_.group_latencies_[partition.value()]);
+      }
     }
   }
 }
@@ -126,10 +137,13 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
     stage_servers_[hop.stage_index][*index] = server;
     GetHedgePolicy().ObserveLatency(router_.detector_.GetTime() - hop_start_time_, row_count_);
     if (options_.is_retained) CancelOtherRequests(*call.hedged, server);
-    call.hedged->HandleReply(server);
+    if (const auto latency = call.hedged->HandleReply(server); latency && IsRetainedForwardHop()) {
+      Duration& mean = router_.group_latencies_[hop.partitions[*index].value()];
+      mean += (*latency - mean) / kGroupLatencySmoothingDivisor;
+    }
     call.hedged.reset();
   }
-  if (options_.is_retained && !hop.is_backward) {
+  if (IsRetainedForwardHop()) {
     forward_hops_.back()[*index].set_range_count(reply.range_count());
     forward_hops_.back()[*index].set_reply_hash(HashBytes(reply.payload()));
   }
@@ -149,8 +163,7 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
 void RoutedPass::ScheduleHedges() {
   if (unanswered_count_ == calls_.size() / 2) next_check_time_ = kDistantPast;
   // A training hop's usual latency is mostly queueing, and so says little about one slow server.
-  const bool is_retained_forward_hop = options_.is_retained && !pass_.hop().is_backward;
-  if ((options_.pass_class != wire::LIVE_SCORING && !is_retained_forward_hop) ||
+  if ((options_.pass_class != wire::LIVE_SCORING && !IsRetainedForwardHop()) ||
       unanswered_count_ > calls_.size() / 2)
     return;
   const TimePoint now = router_.detector_.GetTime();
@@ -162,13 +175,13 @@ void RoutedPass::ScheduleHedges() {
       GetHedgePolicy().GetDelayAfterMedian(router_.detector_.tuning(), row_count_);
   // A shorter delay of one request hardly delays a step.
   const Duration min_delay =
-      is_retained_forward_hop ? router_.detector_.tuning().ping_delay / 2 : Duration();
+      IsRetainedForwardHop() ? router_.detector_.tuning().ping_delay / 2 : Duration();
   for (Call& call : calls_) {
     if (delay && call.hedged) call.hedged->ScheduleHedge(now + std::max(*delay, min_delay));
   }
 }
 
-void RoutedPass::RecordReply(const Call& call, NodeId server) const {
+void RoutedPass::RecordReply(const Call& call, NodeId server) {
   const TimePoint now = router_.detector_.GetTime();
   const wire::Wait::Kind kind =
       pass_.hop().is_backward ? wire::Wait::BACKWARD_REPLY : wire::Wait::FORWARD_REPLY;
@@ -176,6 +189,7 @@ void RoutedPass::RecordReply(const Call& call, NodeId server) const {
   if (call.hedged && !call.hedged->pending_requests().empty()) {
     server = call.hedged->pending_requests().front().node;
   }
+  if (!pass_.hop().is_backward) forward_latencies_.push_back({server, now - hop_start_time_});
   options_.waits->ObserveMessage(kind, server, now);
   if (unanswered_count_ == 1) options_.waits->FinishWait(kind, now);
 }

@@ -36,6 +36,12 @@ struct PassFailure {
   std::string error;  // Empty if the server declined or its link closed.
 };
 
+// The server that got a forward request first, and the time until any replica's reply.
+struct ForwardLatency {
+  NodeId server;
+  Duration duration;
+};
+
 // One pass on its way through the stages. A forward request may go to any replica, and is hedged. A
 // backward request goes to the server whose forward reply was used, which has the trace. With
 // is_retained it is hedged too, and then carries the forward request.
@@ -57,6 +63,8 @@ class RoutedPass {
   PassDelays GetDelays() const { return delays_.GetSums(); }
   // For each stage so far and each of its partitions, the server whose last reply was used.
   const std::vector<std::vector<NodeId>>& stage_servers() const { return stage_servers_; }
+  // Empty unless PassOptions::waits is set.
+  const std::vector<ForwardLatency>& forward_latencies() const { return forward_latencies_; }
 
   // Calls visit(server, due_time) for each unanswered request. One that is not hedged is due after
   // as much time as the pass had taken before it. The others have no due time.
@@ -75,11 +83,12 @@ class RoutedPass {
   // The position of the unanswered call that `server` could answer.
   std::optional<size_t> FindCall(NodeId server) const;
   HedgePolicy& GetHedgePolicy() const;
+  bool IsRetainedForwardHop() const { return options_.is_retained && !pass_.hop().is_backward; }
   void StartHop();
   void SendRequest(size_t call_index, NodeId server);
   void HandleReply(NodeId server, const wire::StageReply& reply);
   void AddBackwardFields(size_t call_index, NodeId server);
-  void RecordReply(const Call& call, NodeId server) const;
+  void RecordReply(const Call& call, NodeId server);
   // Call it after each reply.
   void ScheduleHedges();
   void AddHopDuration(bool is_hedge_reply);
@@ -96,6 +105,7 @@ class RoutedPass {
   Pass pass_;
   std::optional<PassFailure> failure_;
   std::vector<std::vector<NodeId>> stage_servers_;
+  std::vector<ForwardLatency> forward_latencies_;
   // With is_retained, indexed like stage_servers_, until the stage's backward hop is complete.
   std::vector<std::vector<wire::StageRequest::ForwardHop>> forward_hops_;
 

@@ -24,6 +24,7 @@ Router::Router(FailureDetector& detector, const plan::StageGraph& graph,
                     kHedgeCreditPerPartition * detector.topology().partition_count),
       hedge_policies_(graph.stage_count()),
       backward_hedge_policies_(graph.stage_count()),
+      group_latencies_(detector.topology().partition_count),
       next_pass_id_(detector.DrawRandomBits() >> 1) {
   UpdateRoutes();
   for (auto& policies : hedge_policies_) {

@@ -57,6 +57,8 @@ class Router {
   HedgeBudget hedge_budget_;
   std::vector<std::array<HedgePolicy, wire::PassClass_ARRAYSIZE>> hedge_policies_;  // By stage.
   std::vector<HedgePolicy> backward_hedge_policies_;                                // By stage.
+  // By partition: a moving average of the replier's latency for retained forward requests.
+  std::vector<Duration> group_latencies_;
   uint64_t next_pass_id_;
   std::map<uint64_t, RoutedPass*> passes_;  // Each registers itself for its lifetime.
 };

@@ -129,8 +129,8 @@ void AttemptRunner::ObserveFailedAttempt() {
 }
 
 void AttemptRunner::ObservePreparedStep() {
+  weights_.ObserveStep(attempt().cut().forward_latencies);
   std::map<NodeId, Duration> durations = attempt().preparation().CollectPassDurations();
-  weights_.ObserveStep(durations);
   for (auto& [server, duration] : durations) {
     duration *= attempt().cut().backward_counts[server.value()];
   }

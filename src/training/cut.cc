@@ -33,6 +33,9 @@ void Cut::AddExecution(const PassPlan& slices, const wire::PassReport& report, b
   std::ranges::transform(totals.active_counts, report.totals().active_counts(),
                          totals.active_counts.begin(), std::plus());
   work += report.work();
+  for (int index = 0; const uint32_t server : report.forward_servers()) {
+    forward_latencies[NodeId(server)] += {report.forward_latency_us(index++) * 1us, 1};
+  }
   for (uint32_t call_index = 0; const uint32_t server : report.gradient_servers()) {
     ++backward_counts[server];
     const uint64_t task_id = dataflow::MakeTaskId(report.pass_number(), call_index++);

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
+#include "dataflow/replica_weights.h"
 #include "training/pass_plan.h"
 #include "training/step.h"
 #include "wire/passes.pb.h"
@@ -27,6 +29,7 @@ struct Cut {
   // By server: the number of its backward requests, and those of them that it keeps separately.
   std::vector<uint32_t> backward_counts;
   std::vector<std::vector<uint64_t>> retained_task_ids;
+  std::map<NodeId, dataflow::LatencySum> forward_latencies;
 };
 
 }  // namespace neurocut::training

@@ -188,6 +188,10 @@ std::optional<wire::PassReport> TrainingRouter::MakeReport(const Job& job) {
   for (const NodeId server : std::views::join(job.pass->stage_servers())) {
     report.add_gradient_servers(server.value());
   }
+  for (const auto& [server, duration] : job.pass->forward_latencies()) {
+    report.add_forward_servers(server.value());
+    report.add_forward_latency_us(duration / 1us);
+  }
   return report;
 }
 

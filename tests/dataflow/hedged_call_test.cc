@@ -70,6 +70,16 @@ TEST_F(HedgedCallTest, ScheduledTimeMayFollowTheHedgeDelay) {
   EXPECT_THAT(RunFor(1us), ElementsAre(1));
 }
 
+TEST_F(HedgedCallTest, MinHedgeDelayOverridesAScheduledTime) {
+  call_->SetMinHedgeDelay(5 * kHedgeDelay);
+  ASSERT_THAT(RunFor(0ms), ElementsAre(0));
+  call_->ScheduleHedge(base_.GetTime() + 1ms);
+  EXPECT_THAT(RunFor(5 * kHedgeDelay - 1us), IsEmpty());
+  EXPECT_THAT(RunFor(1us), ElementsAre(1));
+  base_.AdvanceTime(3ms);
+  EXPECT_EQ(call_->HandleReply(NodeId(1)), 3ms);
+}
+
 TEST_F(HedgedCallTest, EarlyHedgeNeedsHalfOfTheCredit) {
   while (budget_.has_surplus()) budget_.SpendCredit();
   ASSERT_THAT(RunFor(0ms), ElementsAre(0));

@@ -42,7 +42,7 @@ TEST(ReplicaWeightsTest, AssignsNoReplicaWithoutWeights) {
   EXPECT_FALSE(AssignReplica(replicas, std::string(2, '\0'), 0));
 }
 
-TEST(ReplicaWeightsTest, FollowsSpeedButNotOneStall) {
+TEST(ReplicaWeightsTest, EqualizesLatenciesButDoesNotFollowOneStall) {
   const runtime::Topology topology{runtime::ReplicaGroups(1, 4)};
   runtime::ServerSet trainers;
   for (uint32_t server = 1; server < 4; ++server) trainers.Insert(NodeId(server));
@@ -51,10 +51,18 @@ TEST(ReplicaWeightsTest, FollowsSpeedButNotOneStall) {
     return static_cast<uint8_t>(weights.EncodeWeights(trainers)[server]);
   };
 
-  weights.ObserveStep({{NodeId(2), 1ms}, {NodeId(3), 2s}});
+  weights.ObserveStep({{NodeId(2), {1ms, 1}}, {NodeId(3), {2s, 1}}});
   EXPECT_LT(get_weight(2) / get_weight(3), 1.5);
-  for (int step = 0; step < 40; ++step) weights.ObserveStep({{NodeId(2), 1ms}, {NodeId(3), 2ms}});
-  EXPECT_NEAR(get_weight(2) / get_weight(3), 2, 0.05);
+  // Server 3 takes twice as long for each request of its queue.
+  for (int step = 0; step < 40; ++step) {
+    const auto simulate_queue = [&](uint32_t server, Duration service_time) {
+      const auto count = static_cast<int64_t>(get_weight(server));
+      return LatencySum{service_time * count * count, count};
+    };
+    weights.ObserveStep({{NodeId(2), simulate_queue(2, 1ms)}, {NodeId(3), simulate_queue(3, 2ms)}});
+  }
+  // The decay of the costs leaves five sixths of the exponent.
+  EXPECT_NEAR(get_weight(2) / get_weight(3), std::pow(2, 5.0 / 6), 0.05);
 
   EXPECT_GT(get_weight(1), 0);
   EXPECT_EQ(get_weight(0), 0);
