@@ -40,6 +40,51 @@ We logged each hop of each simulated pass. The three stages overlap poorly, and 
 
 The busiest group works for about 190 ms, and a pass that meets no long queue still takes about 130 ms. So 320 ms is about the least for these roles, and gains must come from less work on the busiest servers.
 
+## What was kept
+
+1. **A busy group is hedged later.** A router runs about one pass a step, so its hedge budget never binds, and the group that is always last is always late. In one run 55% and 38% of the requests to two
+   groups were repeated within those groups. Each router now keeps a mean of each group's latency, and hedges a forward request only after twice that. The mean counts from the request to the *replier*,
+   so one slow server does not raise it. A silent server is still left at once.
+2. **Weights follow the latency that routers see.** A server's own busy time omits the tunnel and its routing. The new weights are an integral controller on the ratio to the group's mean latency.
+3. **All but three replicas train,** up to three quarters: 6 of 9, 7 of 10 and 10 of 14, where 5, 6 and 8 did.
+4. **Routers get equally many passes.** From about 120,000 rows on, some had two and the others one. This follows from the formula; its gain was not measured.
+
+Milliseconds for a step of 100,000 rows and, in brackets, for its passes. Each cell is one run of the closed loop:
+
+| | Seed 1 | Seed 2 |
+|---|---|---|
+| Before, on a slightly earlier commit | 564 (433) | 565 (440) |
+| 1 | 525 (396) | **591** (449) |
+| 1 and 2 | 523 (394) | 567 (438) |
+| 1 and 3 | 497 (356) | **628** (446), with two removals |
+| 1, 2 and 3 | 476 (358) | 541 (375) |
+
+So together they gain 4% to 16% at capacity, and two seeds do not establish any one of them. Near saturation that decides whether a load holds. With `--load 4 --row-scale 32 --noise wakeups`, 3 + 4 s:
+
+| | Thousand rows a second | Step, ms | Acknowledgement p99, s | Score p50 / p99, ms |
+|---|---|---|---|---|
+| Before | 92, 156 | 824, 672 | 5.4, 3.2 | 41 / 103, 51 / 149 |
+| After | 188, 170, with the warm-up's backlog | 490, 499 | 1.4, 1.4 | 38 / 93, 47 / 122 |
+
+These byte costs are too high for gateways, which then cause most of the scores' latency. So the runs would not show a small loss from having fewer scorers.
+
+A prototype of 1 also learned from hedged requests. It was compared with its alternatives on an earlier version of the slow networks, in milliseconds for 100,000 rows:
+
+| Hedges of training requests | `short-stalls-only`, seed 2 | `noisy`, seed 1 | `noisy`, seed 2 |
+|---|---|---|---|
+| As before | 624 | 594 | 655 |
+| After twice the group's usual latency | 575 | 550 | 612 |
+| Only if a ping has no answer for 15 ms | 566 | 674 | 646 |
+| Only for unresponsive servers | 545 | 558 | 620 |
+
+The last row is as good as the chosen one, which means that hedges gain a large step little. They stay for small steps, which a stall of 100 ms would double.
+
+## What remains
+
+- **Lending scorers to the busiest groups,** or to all while few scores arrive. Accidental lending [raised](bug-hedges-dial-at-once.md) a very slow group's rate by 30% to 100%. It needs links that are opened well before their use.
+- **Starting passes on the prepared state** would hide the commit, 4% of a step on machines.
+- **Bytes.** A row costs about 12 kB, and the tunnel takes as much CPU time for them as the process takes for everything.
+
 ## What gained nothing
 
 Single simulated runs of temporary patches, as milliseconds of passes:

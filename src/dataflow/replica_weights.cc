@@ -11,8 +11,9 @@ namespace {
 constexpr double kMaxCostRatio = 3;
 // Bounds the effect of one stall.
 constexpr double kMaxLatencyRatio = 2;
-// The exponents of a step's correction, and of the cost's decay towards 1. Without the decay, a server
-// whose latency does not depend on its load, such as a distant one, would lose most of its work.
+// The exponents of a step's correction, and of the cost's decay towards 1. Without the decay, a
+// server whose latency does not depend on its load, such as a distant one, would lose most of its
+// work.
 constexpr double kCorrectionExponent = 0.25;
 constexpr double kDecayExponent = 0.05;
 constexpr double kUnitWeight = 64;
@@ -26,11 +27,15 @@ int GetWeight(std::string_view weights, NodeId server) {
 void ReplicaWeights::ObserveStep(const std::map<NodeId, LatencySum>& latencies) {
   std::vector<LatencySum> groups(topology_.partition_count);
   for (const auto& [server, sum] : latencies) groups[topology_.GetPartition(server).value()] += sum;
-  const auto get_mean = [](const LatencySum& sum) { return ToSeconds(sum.duration / sum.request_count + 1us); };
+  const auto get_mean = [](const LatencySum& sum) {
+    return ToSeconds(sum.duration / sum.request_count + 1us);
+  };
   for (const auto& [server, sum] : latencies) {
     const double ratio = get_mean(sum) / get_mean(groups[topology_.GetPartition(server).value()]);
     double& cost = costs_[server];
-    cost *= std::pow(std::clamp(ratio, 1 / kMaxLatencyRatio, kMaxLatencyRatio), kCorrectionExponent) / std::pow(cost, kDecayExponent);
+    cost *=
+        std::pow(std::clamp(ratio, 1 / kMaxLatencyRatio, kMaxLatencyRatio), kCorrectionExponent) /
+        std::pow(cost, kDecayExponent);
     cost = std::clamp(cost, 1 / kMaxCostRatio, kMaxCostRatio);
   }
 }

@@ -30,7 +30,8 @@ struct LatencySum {
 };
 
 // Moves work within each group until its servers answer the routers about equally fast. A server's
-// own busy time would omit its network stack and its routing, which cost as much as its computation.
+// own busy time would omit its network stack and its routing, which cost as much as its
+// computation.
 class ReplicaWeights {
  public:
   // `topology` must outlive this object.

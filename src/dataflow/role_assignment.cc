@@ -78,7 +78,8 @@ void RoleAssignment::AssignRoles() {
 uint32_t RoleAssignment::CountTrainers(PartitionId partition) const {
   const uint32_t group_size = active_members_[partition.value()].size();
   if (!has_dedicated_trainers_ || group_size < kMinDividedGroupSize) return group_size;
-  return std::max(group_size * 3 / 5, std::min(group_size - kSufficientScorerCount, group_size * 3 / 4));
+  return std::max(group_size * 3 / 5,
+                  std::min(group_size - kSufficientScorerCount, group_size * 3 / 4));
 }
 
 uint32_t RoleAssignment::GetActiveIndex(NodeId server) const {

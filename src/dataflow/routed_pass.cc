@@ -80,7 +80,8 @@ void RoutedPass::StartHop() {
                           : AssignReplica(router_.detector_.topology().ListGroupMembers(partition),
                                           options_.server_weights, options_.position));
       if (IsRetainedForwardHop()) {
-        call.hedged->SetMinHedgeDelay(kGroupLatencyHedgeFactor * router_.group_latencies_[partition.value()]);
+        call.hedged->SetMinHedgeDelay(kGroupLatencyHedgeFactor *
+                                      router_.group_latencies_[partition.value()]);
       }
     }
   }

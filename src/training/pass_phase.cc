@@ -285,7 +285,9 @@ std::optional<AttemptFailure> PassPhase::HandleOutcome(NodeId router,
 bool PassPhase::IsWellFormed(const PassPlan& slices, const wire::PassReport& report) const {
   int64_t row_count = 0;
   for (const BatchSlice& slice : slices) row_count += slice.row_count;
-  const auto is_server = [this](uint32_t server) { return environment_.topology().IsServer(NodeId(server)); };
+  const auto is_server = [this](uint32_t server) {
+    return environment_.topology().IsServer(NodeId(server));
+  };
   return report.slices_size() == std::ssize(slices) && report.logits_size() == row_count &&
          report.totals().active_counts_size() == std::ssize(settings_.layers) &&
          std::ranges::all_of(report.gradient_servers(), is_server) &&

@@ -89,7 +89,8 @@ TEST(RoleAssignmentTest, EveryServerGetsTheWorkOfItsRoleOnly) {
 }
 
 TEST(RoleAssignmentTest, LargeGroupKeepsThreeScorersOrAQuarter) {
-  for (const auto& [group_size, scorer_count] : {std::pair(3U, 2), {5, 2}, {6, 3}, {9, 3}, {12, 3}, {14, 4}, {20, 5}}) {
+  for (const auto& [group_size, scorer_count] :
+       {std::pair(3U, 2), {5, 2}, {6, 3}, {9, 3}, {12, 3}, {14, 4}, {20, 5}}) {
     const Topology topology{runtime::ReplicaGroups(20, group_size)};
     const RoleAssignment roles(topology, {});
     EXPECT_EQ(roles.GetRoute(topology.GetGateway(0), PartitionId(0)).preferred_count, scorer_count);
@@ -105,7 +106,8 @@ TEST(RoleAssignmentTest, ServersOfALargeClusterKeepFewLinks) {
       return topology.GetRole(peer) != runtime::Role::kServer ||
              topology.GetPartition(peer) == topology.GetPartition(server);
     });
-    EXPECT_EQ(peers.size(), roles.IsTrainer(server) ? 3 * 39 : 0);
+    const bool is_router = std::ranges::count(roles.training_routers(), server) != 0;
+    EXPECT_EQ(peers.size(), is_router ? 3 * 39 : 0);
     EXPECT_TRUE(std::ranges::all_of(peers, [&](NodeId peer) { return roles.IsTrainer(peer); }));
   }
 }
