@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "roles/gateway_node.h"
+
 namespace neurocut::simulation {
 namespace {
 
@@ -16,6 +18,15 @@ Duration GetPacketCost(const MessageCost& cost, double packet_count, uint32_t ro
 }
 
 }  // namespace
+
+ClientPath::ClientPath(Scheduler& scheduler, SimulatedCluster& cluster,
+                       const ClientPathOptions& options)
+    : scheduler_(scheduler), cluster_(cluster), options_(options) {
+  for (uint32_t index = 0; index < options.one_core_gateway_count; ++index) {
+    static_cast<roles::GatewayNode&>(cluster.GetNode(cluster.topology().GetGateway(index)))
+        .set_has_one_core(true);
+  }
+}
 
 NodeId ClientPath::DrawGateway() {
   const runtime::Topology& topology = cluster_.topology();

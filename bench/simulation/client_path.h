@@ -19,8 +19,8 @@ struct ClientPathOptions {
 class ClientPath {
  public:
   // The reference arguments must outlive this object, and it must outlive every run of `scheduler`.
-  ClientPath(Scheduler& scheduler, SimulatedCluster& cluster, const ClientPathOptions& options)
-      : scheduler_(scheduler), cluster_(cluster), options_(options) {}
+  // The one-core gateways must be up, and are told their core count.
+  ClientPath(Scheduler& scheduler, SimulatedCluster& cluster, const ClientPathOptions& options);
 
   NodeId DrawGateway();
   // The counts are of real packets and rows. Runs `call` as SimulatedCluster::CallGateway does.

@@ -28,6 +28,9 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   GatewayNode(runtime::Environment& environment, const model::ModelSettings& settings,
               wire::RecordId seen_record = {});
 
+  // Such a gateway leaves its passes to peers that have more cores.
+  void set_has_one_core(bool has_one_core) { forwarder_.set_has_one_core(has_one_core); }
+
   void HandleMessage(NodeId sender, wire::Envelope& message) override;
   void HandleLinkFailure(NodeId peer) override;
   TimePoint Advance() override;

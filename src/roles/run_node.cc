@@ -387,6 +387,7 @@ Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>&
                                                               context.config.credentials_path));
   }
   GatewayNode gateway(context.loop, context.network.settings(), std::move(seen_record));
+  gateway.set_has_one_core(CountAvailableCores() == 1);
   WitnessingGateway node(context.loop, *root, gateway, http_options.cluster_id);
   http_options.traffic = gateway.traffic();
   http_options.commit_tokens = &node.tokens();

@@ -88,11 +88,6 @@ bool Batcher::IsCostly(const runtime::ScoreRequest& request) const {
          request.max_input_magnitude >= kCostlyMagnitudeRatio * usual_input_magnitude_.value();
 }
 
-std::optional<Duration> Batcher::GetPassDuration() const {
-  if (live_.context.admission.is_overloaded()) return std::nullopt;
-  return live_.context.median_pass_duration.value();
-}
-
 Batcher::ClassQueue& Batcher::ChooseQueue(const runtime::ScoreRequest& request, TimePoint now) {
   // Empty rows, such as those of readiness probes, say nothing about the usual row.
   if (request.max_input_magnitude != 0) {

@@ -27,9 +27,13 @@ class Batcher {
           const PartitionMonitor& partitions, dataflow::Router& router);
 
   void Score(runtime::ScoreRequest request, runtime::ReplyHandler<runtime::ScoreReply> on_reply);
+  TimePoint last_cut_time() const { return live_.cut_time; }
   bool IsBulk(const runtime::ScoreRequest& request) const;
-  // The median of live passes. Absent before the first, and during an overload.
-  std::optional<Duration> GetPassDuration() const;
+  // The median of live passes. Absent before the first.
+  std::optional<Duration> GetPassDuration() const {
+    return live_.context.median_pass_duration.value();
+  }
+  bool is_overloaded() const { return live_.context.admission.is_overloaded(); }
   // VersionReader::Advance and Router::Advance must follow.
   TimePoint Advance();
 

@@ -5,28 +5,48 @@
 #include <ranges>
 
 #include "base/random.h"
+#include "model/rows.h"
 
 namespace neurocut::scoring {
+namespace {
+
+// With one core, a gateway's network stack and event loop cannot overlap, and neither can its
+// passes. Under load those then take several times as long as the single ones that it measures.
+constexpr int kOneCoreSlowdown = 3;
+
+runtime::ScoreRequest MakeEmptyRequest() {
+  model::RowBatch rows;
+  NEUROCUT_CHECK(rows.AppendRow({}, 0).ok());
+  return {.rows = rows.Encode(),
+          .row_count = 1,
+          .connection_id = runtime::kProbeConnectionId,
+          .max_input_magnitude = 0};
+}
+
+}  // namespace
 
 void ScoreForwarder::Score(runtime::ScoreRequest request,
                            runtime::ReplyHandler<runtime::ScoreReply> on_reply) {
   const TimePoint now = environment_.GetTime();
   if (now >= next_query_time_) QueryPeersIfSlow(now);
   // A call must end before the request's deadline.
-  if (targets_.empty() || request.timeout <= 2 * tuning_.pause_timeout ||
+  if (!targets_.is_forwarding() || request.timeout <= 2 * tuning_.pause_timeout ||
       request.min_version != Version() || batcher_.IsBulk(request)) {
     return batcher_.Score(std::move(request), std::move(on_reply));
   }
-  // Only its own passes can show that this gateway has recovered. No client waits for those.
-  if (now >= next_local_pass_time_) {
-    next_local_pass_time_ = now + tuning_.GetPollInterval();
-    batcher_.Score(request, [](const StatusOr<runtime::ScoreReply>&) {});
-  }
+  if (now >= next_measurement_time_) MeasurePass(request, now);
   waiting_.push_back({std::move(request), std::move(on_reply), now});
 }
 
+std::optional<Duration> ScoreForwarder::EstimatePassDuration() const {
+  // An overloaded gateway must not spread the excess, unless its one core is the cause.
+  if (batcher_.is_overloaded() && !has_one_core_) return std::nullopt;
+  return batcher_.GetPassDuration().transform(
+      [this](Duration duration) { return has_one_core_ ? kOneCoreSlowdown * duration : duration; });
+}
+
 void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {
-  if (batcher_.GetPassDuration() < tuning_.scoring.GetMinForwardingPassDuration()) return;
+  if (EstimatePassDuration() < tuning_.scoring.GetMinForwardingPassDuration()) return;
   const runtime::Topology& topology = environment_.topology();
   next_query_time_ = now + tuning_.GetStatusInterval(topology);
   std::vector<NodeId> peers;
@@ -36,33 +56,22 @@ void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {
   if (!peers.empty()) SendCall(std::move(peers), {});
 }
 
-// The faster half of the peers share the requests, so that slow gateways do not all load one.
-void ScoreForwarder::ChooseTargets() {
-  targets_.clear();
-  const std::optional<Duration> own_duration = batcher_.GetPassDuration();
-  if (own_duration < tuning_.scoring.GetMinForwardingPassDuration()) return;
-  for (const auto& [peer, duration] : peer_pass_durations_) {
-    if (duration * tuning_.scoring.forwarding_slowdown_factor < own_duration)
-      targets_.push_back(peer);
+// Only its own passes can show how fast this gateway is. No client waits for these.
+void ScoreForwarder::MeasurePass(runtime::ScoreRequest request, TimePoint now) {
+  // On one core, a pass delays the forwarded requests.
+  next_measurement_time_ = now + (has_one_core_ ? tuning_.GetStatusInterval(environment_.topology())
+                                                : tuning_.GetPollInterval());
+  batcher_.Score(std::move(request), [](const StatusOr<runtime::ScoreReply>&) {});
+}
+
+// A gateway without clients is used only once it has a pass duration to report.
+void ScoreForwarder::HandleQuery(NodeId peer, wire::Envelope& reply) {
+  const TimePoint now = environment_.GetTime();
+  if (now >=
+      std::max(next_measurement_time_, batcher_.last_cut_time() + tuning_.GetPollInterval())) {
+    MeasurePass(MakeEmptyRequest(), now);
   }
-  const size_t target_count = environment_.topology().gateway_count / 2;
-  std::ranges::sort(targets_, {}, [this](NodeId peer) { return peer_pass_durations_.at(peer); });
-  if (targets_.size() >= target_count) return targets_.resize(target_count);
-  // If most gateways are slow, fewer peers suffice, but only while they have CPU time to spare.
-  std::erase_if(targets_, [this](NodeId peer) { return !HasSpareCapacity(peer); });
-  if (targets_.size() < std::max<size_t>(2, target_count / 4)) targets_.clear();
-}
-
-bool ScoreForwarder::HasSpareCapacity(NodeId peer) const {
-  return peer_pass_durations_.at(peer) <
-         tuning_.scoring.duplicate_latency_share * tuning_.scoring.score_latency_target;
-}
-
-std::vector<NodeId> ScoreForwarder::TakeNextTargets() {
-  std::vector<NodeId> peers = {targets_[next_target_index_++ % targets_.size()]};
-  const NodeId second_peer = targets_[next_target_index_ % targets_.size()];
-  if (second_peer != peers.front() && HasSpareCapacity(second_peer)) peers.push_back(second_peer);
-  return peers;
+  SendReplies(peer, reply);
 }
 
 void ScoreForwarder::SendCall(std::vector<NodeId> peers, std::vector<PendingScore> requests) {
@@ -90,7 +99,7 @@ void ScoreForwarder::HandleRequests(NodeId peer, wire::ForwardedRequests& messag
   };
   const auto replies = std::make_shared<Replies>(Replies{.missing_count = message.requests_size()});
   replies->message.mutable_forwarded_replies()->set_call_id(message.call_id());
-  if (message.requests().empty()) return SendReplies(peer, replies->message);
+  if (message.requests().empty()) return HandleQuery(peer, replies->message);
   for (wire::ForwardedRequests::Request& request : *message.mutable_requests()) {
     auto on_reply = [this, peer, replies,
                      entry = replies->message.mutable_forwarded_replies()->add_replies()](
@@ -115,8 +124,10 @@ void ScoreForwarder::HandleRequests(NodeId peer, wire::ForwardedRequests& messag
   }
 }
 
+// A reply without a pass duration keeps `peer` from forwarding to this gateway.
 void ScoreForwarder::SendReplies(NodeId peer, wire::Envelope& message) {
-  if (const std::optional<Duration> duration = batcher_.GetPassDuration()) {
+  const std::optional<Duration> duration = EstimatePassDuration();
+  if (duration && !batcher_.is_overloaded() && !(has_one_core_ && targets_.is_forwarding())) {
     message.mutable_forwarded_replies()->set_pass_duration_ns(duration->count());
   }
   environment_.Send(peer, message);
@@ -127,8 +138,7 @@ void ScoreForwarder::HandleReplies(NodeId peer, const wire::ForwardedReplies& me
   if (entry == calls_.end() || std::erase(entry->second.peers, peer) == 0) return;
   Call& call = entry->second;
   NEUROCUT_CHECK(message.replies_size() == std::ssize(call.requests));
-  peer_pass_durations_[peer] = Duration(message.pass_duration_ns());
-  if (!message.has_pass_duration_ns()) peer_pass_durations_.erase(peer);
+  targets_.ObservePeer(peer, Duration(message.pass_duration_ns()));
   const TimePoint now = environment_.GetTime();
   for (int index = 0; PendingScore & request : call.requests) {
     const wire::ForwardedReplies::Reply& reply = message.replies(index++);
@@ -136,7 +146,7 @@ void ScoreForwarder::HandleReplies(NodeId peer, const wire::ForwardedReplies& me
     const runtime::CurrentVersion current{Version(reply.version()),
                                           call.send_time - Duration(reply.age_ns())};
     if (reply.logits().empty() || !CheckFreshness(current, now).ok()) {
-      if (!reply.logits().empty()) peer_pass_durations_.erase(peer);
+      if (!reply.logits().empty()) targets_.ObservePeer(peer, std::nullopt);
       if (call.peers.empty()) ScoreLocally(request);
     } else if (request.on_reply) {
       std::exchange(request.on_reply,
@@ -166,15 +176,15 @@ TimePoint ScoreForwarder::Advance() {
   };
   while (now >= get_expiry_time()) {
     Call call = std::move(calls_.extract(calls_.begin()).mapped());
-    for (const NodeId peer : call.peers) peer_pass_durations_.erase(peer);
+    for (const NodeId peer : call.peers) targets_.ObservePeer(peer, std::nullopt);
     for (PendingScore& request : call.requests) ScoreLocally(request);
   }
-  ChooseTargets();
-  if (targets_.empty()) {
+  targets_.Update(EstimatePassDuration(), has_one_core_, environment_.topology().gateway_count);
+  if (!targets_.is_forwarding()) {
     for (PendingScore& request : std::exchange(waiting_, {})) ScoreLocally(request);
   } else if (!waiting_.empty() && now >= next_send_time_) {
     next_send_time_ = now + tuning_.scoring.min_pass_interval;
-    SendCall(TakeNextTargets(), std::exchange(waiting_, {}));
+    SendCall(targets_.TakeNextPeers(), std::exchange(waiting_, {}));
   }
   return std::min(get_expiry_time(), waiting_.empty() ? kDistantFuture : next_send_time_);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "scoring/batcher.h"
+#include "scoring/forwarding_targets.h"
 
 namespace neurocut::scoring {
 
@@ -15,6 +16,8 @@ namespace neurocut::scoring {
 // each request at once, and the first reply counts. A request that neither scores in time is scored
 // here.
 //
+// A gateway with one core forwards to any larger ones, which need no clients of their own.
+//
 // The peer reads the version after the request has arrived, so the promises hold as for its own
 // clients.
 class ScoreForwarder {
@@ -22,6 +25,8 @@ class ScoreForwarder {
   // The arguments must outlive this object.
   ScoreForwarder(runtime::Environment& environment, Batcher& batcher)
       : environment_(environment), batcher_(batcher) {}
+
+  void set_has_one_core(bool has_one_core) { has_one_core_ = has_one_core; }
 
   void Score(runtime::ScoreRequest request, runtime::ReplyHandler<runtime::ScoreReply> on_reply);
   void HandleRequests(NodeId peer, wire::ForwardedRequests& message);
@@ -36,10 +41,11 @@ class ScoreForwarder {
     std::vector<PendingScore> requests;  // Empty if it only asks for the peers' pass durations.
   };
 
+  // Of its passes under load. Absent if this gateway must not forward.
+  std::optional<Duration> EstimatePassDuration() const;
   void QueryPeersIfSlow(TimePoint now);
-  void ChooseTargets();
-  bool HasSpareCapacity(NodeId peer) const;
-  std::vector<NodeId> TakeNextTargets();
+  void MeasurePass(runtime::ScoreRequest request, TimePoint now);
+  void HandleQuery(NodeId peer, wire::Envelope& reply);
   void SendCall(std::vector<NodeId> peers, std::vector<PendingScore> requests);
   void SendReplies(NodeId peer, wire::Envelope& message);
   // Takes the handler of `request`. Does nothing if it has none.
@@ -48,15 +54,14 @@ class ScoreForwarder {
   runtime::Environment& environment_;
   const runtime::Tuning& tuning_ = environment_.tuning();
   Batcher& batcher_;
-  std::map<NodeId, Duration> peer_pass_durations_;  // Of the peers that accept requests.
-  std::vector<NodeId> targets_;                     // Empty unless this gateway forwards.
-  size_t next_target_index_ = 0;
+  bool has_one_core_ = false;
+  ForwardingTargets targets_{tuning_.scoring};
   std::vector<PendingScore> waiting_;
   std::map<uint64_t, Call> calls_;  // By id, which is also the order of their send times.
   std::optional<uint64_t> next_call_id_;
   TimePoint next_send_time_ = kDistantPast;
   TimePoint next_query_time_ = kDistantPast;
-  TimePoint next_local_pass_time_ = kDistantPast;
+  TimePoint next_measurement_time_ = kDistantPast;
 };
 
 }  // namespace neurocut::scoring

@@ -2,6 +2,7 @@
 #include <map>
 #include <ranges>
 
+#include "roles/gateway_node.h"
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/scenario.h"
 
@@ -165,6 +166,57 @@ TEST(RoutingTest, TwoFastGatewaysScoreForFourSlowOnes) {
     simulation.cluster.set_interceptor(nullptr);
   };
   RunScenario({.gateway_count = 6}, run_scenario, /*default_seed_count=*/1,
+              [](uint64_t) { return MakeDenseModel(3, 6); });
+}
+
+// All passes take equally long.
+TEST(RoutingTest, OneCoreGatewaysLeaveTheirPassesToLargerOnes) {
+  const auto run_scenario = [](Simulation& simulation) {
+    const runtime::Topology& topology = simulation.cluster.topology();
+    const auto has_one_core = [&](NodeId gateway) { return topology.GetGatewayIndex(gateway) < 4; };
+    for (const NodeId gateway : topology.gateways) {
+      static_cast<roles::GatewayNode&>(simulation.cluster.GetNode(gateway))
+          .set_has_one_core(has_one_core(gateway));
+    }
+    bool are_larger_gateways_silent = false;
+    int misdirected_call_count = 0;
+    simulation.cluster.set_interceptor(
+        [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+          if (message.has_forwarded_requests()) {
+            if (!has_one_core(receiver)) return !are_larger_gateways_silent;
+            misdirected_call_count += message.forwarded_requests().requests().empty() ? 0 : 1;
+          }
+          return !IsScoringReply(simulation, receiver, message) ||
+                 DelayMessage(simulation, 5ms, sender, receiver, message);
+        });
+    const std::string rows = simulation.history.score_rows().CopyRows(0, 1).Encode();
+    // Sends 400 scores in a second, and returns the number that were forwarded.
+    const auto count_forwarded_scores = [&] {
+      int served_count = 0;
+      int forwarded_count = 0;
+      for (uint32_t index = 0; index < 400; ++index) {
+        simulation.cluster.CallGateway(
+            topology.GetGateway(index % 4), [&](runtime::GatewayService& gateway) {
+              gateway.Score({rows, 1}, [&](const StatusOr<runtime::ScoreReply>& reply) {
+                served_count += reply.ok() ? 1 : 0;
+                forwarded_count += reply.ok() && reply->stage_times.is_forwarded ? 1 : 0;
+              });
+            });
+        simulation.scheduler.RunFor(2500us);
+      }
+      simulation.scheduler.RunUntil([&] { return served_count == 400; }, 5s);
+      EXPECT_EQ(served_count, 400);
+      return forwarded_count;
+    };
+    count_forwarded_scores();
+    EXPECT_EQ(count_forwarded_scores(), 400);
+    EXPECT_EQ(misdirected_call_count, 0);
+
+    are_larger_gateways_silent = true;
+    EXPECT_EQ(count_forwarded_scores(), 0);
+    simulation.cluster.set_interceptor(nullptr);
+  };
+  RunScenario({.gateway_count = 6}, run_scenario, /*default_seed_count=*/2,
               [](uint64_t) { return MakeDenseModel(3, 6); });
 }
 

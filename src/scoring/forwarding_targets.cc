@@ -1,0 +1,52 @@
+#include "scoring/forwarding_targets.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace neurocut::scoring {
+
+void ForwardingTargets::ObservePeer(NodeId peer, std::optional<Duration> duration) {
+  if (duration > 0ns) {
+    pass_durations_[peer] = *duration;
+  } else {
+    pass_durations_.erase(peer);
+  }
+}
+
+bool ForwardingTargets::HasSpareCapacity(NodeId peer) const {
+  return pass_durations_.at(peer) < tuning_.duplicate_latency_share * tuning_.score_latency_target;
+}
+
+void ForwardingTargets::Update(std::optional<Duration> own_duration, bool has_one_core,
+                               uint32_t gateway_count) {
+  targets_.clear();
+  if (own_duration < tuning_.GetMinForwardingPassDuration()) return;
+  const double factor = tuning_.forwarding_slowdown_factor;
+  for (const auto& [peer, duration] : pass_durations_) {
+    if (duration * factor < own_duration) targets_.push_back(peer);
+  }
+  std::ranges::sort(targets_, {}, [this](NodeId peer) { return pass_durations_.at(peer); });
+  const size_t half_count = gateway_count / 2;
+  if (targets_.size() >= half_count) {
+    targets_.resize(half_count);
+  } else {
+    // If most gateways are slow, fewer peers suffice while they have CPU time to spare. A gateway
+    // with one core has even less.
+    std::erase_if(targets_, [&](NodeId peer) { return !has_one_core && !HasSpareCapacity(peer); });
+    if (targets_.size() < std::max<size_t>(2, half_count / 4)) targets_.clear();
+  }
+  if (targets_.empty()) return;
+  const auto max_duration = pass_durations_.at(targets_[targets_.size() / 2]) * factor;
+  std::erase_if(targets_, [&](NodeId peer) { return pass_durations_.at(peer) > max_duration; });
+}
+
+std::vector<NodeId> ForwardingTargets::TakeNextPeers() {
+  NEUROCUT_CHECK(is_forwarding());
+  std::vector<NodeId> peers = {targets_[next_index_++ % targets_.size()]};
+  const NodeId second_peer = targets_[next_index_ % targets_.size()];
+  if (second_peer != peers.front() && HasSpareCapacity(second_peer)) peers.push_back(second_peer);
+  return peers;
+}
+
+}  // namespace neurocut::scoring
