@@ -16,6 +16,7 @@ Tag = dict[str, Any]
 
 # Each program defines these functions once.
 ENTRY_POINTS = {"main", "ConfigureBenchmark", "TestInput"}
+ENTRY_POINTS |= {"GetSupportedClusterVersions", "AdaptRecordToRelease"}  # See runtime/release.h.
 CTAGS_COMMAND = [
     "ctags-universal",
     "--language-force=C++",

@@ -71,7 +71,7 @@ Status ReadKind(JsonValue& value, Request& request) {
   return MakeError(kInvalid,
                    "action is {}; it must be pause, resume, create_snapshot, delete_snapshot, "
                    "rollback, set_rates, set_retention, set_run_limits, suspend_required_fields, "
-                   "restore_required_fields or change_nodes",
+                   "restore_required_fields, change_nodes or finalize_upgrade",
                    QuoteExcerpt(name));
 }
 
@@ -282,6 +282,7 @@ void AppendAdminReply(const wire::AdminReply& reply, std::string& output) {
   json["paused_producers"] =
       std::vector(state.paused_producer_ids().begin(), state.paused_producer_ids().end());
   json["rates"] = DescribeRates(reply.rates());
+  json["cluster_version"] = reply.cluster_version();
   json["guards"] = DescribeGuards(reply.guards());
   json["retain_mb"] = state.has_retention_megabytes() ? Json(state.retention_megabytes()) : Json();
   json["snapshot_budget_bytes"] = reply.snapshot_budget_bytes();

@@ -28,6 +28,13 @@ void AddVersionMetrics(const runtime::StatusReply& status, TimePoint now, Famili
 
 void AddStepMetrics(const wire::ClusterReport& report, Families& families) {
   AddValue("epoch", "Rises with each change of coordinator.", report.epoch(), families);
+  AddValue("cluster_version", "Selects the formats that nodes use.", report.cluster_version(),
+           families);
+  const auto is_upgraded = [&](const wire::NodeReport& node) {
+    return report.cluster_version() != 0 && node.max_cluster_version() > report.cluster_version();
+  };
+  AddValue("upgraded_nodes", "Nodes that support a higher cluster version.",
+           std::ranges::count_if(report.nodes(), is_upgraded), families);
   AddValue("view_changes_total", "Changes of the set of in-sync servers.",
            report.view_change_count(), families);
   AddValue("backlog_rows", "Rows that wait for a step.", report.backlog_rows(), families);

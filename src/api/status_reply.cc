@@ -27,6 +27,7 @@ Json DescribeNode(const wire::NodeReport& report, const NodeAssessment& assessme
                {"awaited", report.awaited_change()},
                {"is_slow", assessment.is_slow},
                {"detail", assessment.detail},
+               {"max_cluster_version", report.max_cluster_version()},
                {"version", report.version()}};
   if (role == runtime::Role::kServer) {
     json["partition"] = topology.GetPartition(node).value();
@@ -57,6 +58,7 @@ void AddClusterReport(const wire::ClusterReport& report, const runtime::Topology
   json["phase"] = report.phase();
   json["detail"] = report.detail();
   json["coordinator"] = topology.GetName(NodeId(report.coordinator()));
+  json["cluster_version"] = report.cluster_version();
   json["epoch"] = report.epoch();
   json["checkpoint_version"] = report.checkpoint_version();
   json["has_user_batches"] = report.has_user_batches();

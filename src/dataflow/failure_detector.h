@@ -57,6 +57,11 @@ class FailureDetector final : public runtime::Environment {
   void AdoptConfiguration(const wire::Configuration& changes) override {
     base_.AdoptConfiguration(changes);
   }
+  uint32_t GetClusterVersion() const override { return base_.GetClusterVersion(); }
+  void AdoptClusterVersion(uint32_t version) override { base_.AdoptClusterVersion(version); }
+  std::optional<uint32_t> FindMaxClusterVersion(NodeId node) const override {
+    return base_.FindMaxClusterVersion(node);
+  }
   const runtime::Tuning& tuning() const override { return base_.tuning(); }
   TimePoint GetTime() const override { return base_.GetTime(); }
   uint64_t DrawRandomBits() override { return base_.DrawRandomBits(); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "runtime/canonical_bytes.h"
 
 namespace neurocut::replication {
 namespace {
@@ -16,7 +17,9 @@ bool ListsClusterId(const wire::AcceptedLoss& loss, const std::string& cluster_i
 
 }  // namespace
 
-uint64_t HashRecord(const wire::Record& record) { return HashBytes(record.SerializeAsString()); }
+uint64_t HashRecord(const wire::Record& record) {
+  return HashBytes(runtime::SerializeCanonically(record));
+}
 
 wire::RecordId MakeRecordId(const wire::Record& record) {
   wire::RecordId id;

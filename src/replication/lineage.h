@@ -21,7 +21,7 @@ inline constexpr int kMaxFullLineageSize = 10'000;
 
 using Lineage = google::protobuf::RepeatedPtrField<wire::EpochStart>;  // Oldest first.
 
-// The hash that the next record carries.
+// The hash that the next record carries. It is that of the committed bytes, in every release.
 uint64_t HashRecord(const wire::Record& record);
 
 wire::RecordId MakeRecordId(const wire::Record& record);

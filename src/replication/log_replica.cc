@@ -4,11 +4,20 @@
 #include <map>
 
 #include "replication/lineage.h"
+#include "runtime/cluster_version.h"
 
 namespace neurocut::replication {
 namespace {
 
-Status CheckArithmeticVersion(const wire::Record& record) {
+// Fails if this release cannot use `record`. The environment learns its cluster version.
+Status AdoptVersions(runtime::Environment& environment, const wire::Record& record) {
+  const uint32_t cluster_version = runtime::GetClusterVersion(record);
+  if (const runtime::VersionRange range = runtime::GetSupportedClusterVersions();
+      cluster_version > range.max) {
+    return runtime::CheckClusterVersion(range, cluster_version,
+                                        environment.topology().GetName(environment.self()));
+  }
+  environment.AdoptClusterVersion(cluster_version);
   if (model::IsKnownArithmeticVersion(record.arithmetic_version())) return OkStatus();
   return MakeError(StatusCode::kUnimplemented,
                    "version {} uses arithmetic version {}; this build has {}", record.version(),
@@ -43,7 +52,7 @@ void LogReplica::Load(storage::LogContents contents) {
   if (contents.has_read_error) faults_.HandleUnreadableBlocks();
   table_.LoadSnapshot(contents);
   for (wire::Record& record : contents.records) {
-    if (Status status = CheckArithmeticVersion(record); !status.ok()) {
+    if (Status status = AdoptVersions(environment_, record); !status.ok()) {
       return environment_.Halt(status);
     }
     const Version version(record.version());
@@ -79,7 +88,7 @@ void LogReplica::AddRecord(const wire::Record& record) {
         record.version()));
   }
   if (FindRecord(version) != nullptr) return;
-  if (Status status = CheckArithmeticVersion(record); !status.ok())
+  if (Status status = AdoptVersions(environment_, record); !status.ok())
     return environment_.Halt(status);
   index_.InsertRecord(record, hash);
   appender_.QueueRecord(record);

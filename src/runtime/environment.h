@@ -16,6 +16,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "runtime/release.h"
 #include "runtime/topology.h"
 #include "runtime/tuning.h"
 #include "wire/messages.pb.h"
@@ -41,6 +42,16 @@ class Environment {
   // Applies `changes`, which must be committed, and passes them on to the peers. It halts the node
   // if they conflict with topology().
   virtual void AdoptConfiguration(const wire::Configuration& changes) = 0;
+  // The version whose formats this node may write; see runtime/cluster_version.h. It never falls.
+  // When a message arrives, it is at least as high as its sender's was. The defaults of these three
+  // methods are those of a cluster with one release.
+  virtual uint32_t GetClusterVersion() const { return GetSupportedClusterVersions().max; }
+  // Passes `version`, which must be committed, on to the peers. It halts a node that lacks it.
+  virtual void AdoptClusterVersion(uint32_t /*version*/) {}
+  // Of the release that `node` runs, or nothing without an open link to it.
+  virtual std::optional<uint32_t> FindMaxClusterVersion(NodeId /*node*/) const {
+    return GetSupportedClusterVersions().max;
+  }
   virtual const Tuning& tuning() const = 0;
   virtual TimePoint GetTime() const = 0;
   // The wall clock, which labels admin actions. No decision may depend on it.

@@ -58,7 +58,8 @@ Status CheckFinalPause(const wire::AdminRequest& request, const wire::AdminState
   if (!state.has_final_pause() || request.is_final() ||
       (request.kind() == Request::RESUME && request.producer_id().empty()) ||
       request.kind() == Request::CREATE_SNAPSHOT || request.kind() == Request::DELETE_SNAPSHOT ||
-      request.kind() == Request::SET_RETENTION || request.kind() == Request::CHANGE_NODES) {
+      request.kind() == Request::SET_RETENTION || request.kind() == Request::CHANGE_NODES ||
+      request.kind() == Request::FINALIZE_UPGRADE) {
     return OkStatus();
   }
   return absl::InvalidArgumentError(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/cluster_version.h"
 #include "runtime/guards.h"
 #include "runtime/record_parameters.h"
 #include "runtime/training_rates.h"
@@ -357,6 +358,12 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
     case Request::SET_RETENTION:
       state.set_retention_megabytes(request.retention_megabytes());
       return OkStatus();
+    case Request::FINALIZE_UPGRADE: {
+      ASSIGN_OR_RETURN(const uint32_t version,
+                       runtime::FindCommonClusterVersion(parts_.environment));
+      record.set_cluster_version(std::max(version, runtime::GetClusterVersion(head)));
+      return OkStatus();
+    }
     default:
       return absl::InvalidArgumentError("the coordinator does not know this admin action");
   }
@@ -448,6 +455,7 @@ std::optional<wire::AdminReply> Administrator::MakeReply(const Request& request,
   }
   *reply.mutable_rates() = runtime::GetRates(parts_.settings, head);
   *reply.mutable_guards() = runtime::MakeGuardReport(parts_.settings.guards, head);
+  reply.set_cluster_version(runtime::GetClusterVersion(head));
   reply.set_snapshot_budget_bytes(snapshots_.GetBudgetBytes());
   return reply;
 }

@@ -77,7 +77,6 @@ void Committer::Commit(wire::Record record, const AttemptDriver* attempt) {
     *record.mutable_accepted_loss() = parts_.election.accepted_loss();
   }
   record.set_coordinator(parts_.environment.self().value());
-  record.set_arithmetic_version(model::kArithmeticVersion);
   // A joiner holds no state until the attempt's result.
   record.set_view(
       (has_new_state ? parts_.replicas.GetNextView() : parts_.replicas.GetScoringView()).bytes());
@@ -93,6 +92,11 @@ void Committer::Commit(wire::Record record, const AttemptDriver* attempt) {
   parts_.batches.AssignAnswers(Version(record.version()));
   parts_.admin.requests().ObserveCommitStart();
   parts_.reporter.ObserveCommitStart(attempt);
+  // A new cluster starts at the highest version. After a stop, a release may need a higher one.
+  const runtime::VersionRange versions = runtime::GetSupportedClusterVersions();
+  record.set_cluster_version(head_ ? std::max(record.cluster_version(), versions.min)
+                                   : versions.max);
+  runtime::AdaptRecordToRelease(record);
   parts_.election.Commit(record);
   committing_ = std::move(record);
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/cluster_version.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -60,6 +62,7 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
   report.set_view_change_count(replicas_.view_change_count());
   if (head != nullptr) {
     report.set_version(head->version());
+    report.set_cluster_version(runtime::GetClusterVersion(*head));
     report.set_digest(head->digest());
     report.set_applied_rows(head->applied_rows());
     report.set_checkpoint_version(head->checkpoint().version());
@@ -86,6 +89,10 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
         !HasLogFromBeforeItsStart(node, *durable_version)) {
       entry.set_health(wire::NodeReport::LAGGING);
     }
+  }
+  for (wire::NodeReport& entry : *report.mutable_nodes()) {
+    entry.set_max_cluster_version(
+        environment_.FindMaxClusterVersion(NodeId(entry.node())).value_or(0));
   }
   return report;
 }

@@ -11,6 +11,7 @@
 #include <random>
 
 #include "base/files.h"
+#include "runtime/cluster_version.h"
 #include "transport/frame.h"
 #include "transport/link_table.h"
 
@@ -53,6 +54,7 @@ class AsioEventLoop final : public EventLoop {
       if (!is_halted_) node_->HandleMessage(sender, message);
     };
     context_.on_replacement_counts = std::bind_front(&AsioEventLoop::HandleReplacementCounts, this);
+    context_.on_cluster_version = std::bind_front(&AsioEventLoop::AdoptClusterVersion, this);
     context_.on_configuration = std::bind_front(&AsioEventLoop::HandleConfiguration, this);
   }
 
@@ -130,6 +132,28 @@ class AsioEventLoop final : public EventLoop {
   void AdoptConfiguration(const wire::Configuration& changes) override {
     if (Status status = HandleConfiguration(changes); !status.ok()) Halt(std::move(status));
   }
+
+  uint32_t GetClusterVersion() const override {
+    return std::max(context_.cluster_version, context_.options.cluster_versions.min);
+  }
+
+  // A version below the range is that of a stopped cluster's log. The next commit raises it.
+  void AdoptClusterVersion(uint32_t version) override {
+    const runtime::VersionRange range = context_.options.cluster_versions;
+    if (version <= context_.cluster_version || version < range.min) return;
+    if (Status status = runtime::CheckClusterVersion(range, version, topology().GetName(self()));
+        !status.ok()) {
+      return Halt(std::move(status));
+    }
+    context_.cluster_version = version;
+    if (links_) links_->ApplyClusterVersion();
+  }
+
+  std::optional<uint32_t> FindMaxClusterVersion(NodeId node) const override {
+    if (node == self()) return context_.options.cluster_versions.max;
+    return links_ ? links_->FindMaxClusterVersion(node) : std::nullopt;
+  }
+
   const runtime::Tuning& tuning() const override { return context_.options.tuning; }
   TimePoint GetTime() const override { return BootClock::now(); }
   uint64_t DrawRandomBits() override { return context_.random.DrawBits(); }

@@ -26,6 +26,8 @@ struct EventLoopOptions {
   // Peers with other values are refused.
   std::string cluster_id;
   uint64_t model_fingerprint = 0;
+  // Peers are refused if they cannot speak the cluster version.
+  runtime::VersionRange cluster_versions = runtime::GetSupportedClusterVersions();
   bool stop_on_signals = true;  // SIGTERM and SIGINT, while Run runs.
   // The replacements that are known at the start; a missing count is 0. Peers add to them. A peer
   // with a lower count of its own is refused, and a higher count for `self` ends Run with

@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 
+#include "runtime/cluster_version.h"
 #include "transport/frame.h"
 
 namespace neurocut::transport {
@@ -99,6 +100,20 @@ void Link::ApplyConfiguration(const std::shared_ptr<const std::string>& changes_
   }
 }
 
+void Link::ApplyClusterVersion(const std::shared_ptr<const std::string>& version_frame) {
+  if (state_ == State::kOpen) {
+    // The peer learns the version from the next handshake.
+    const Status status = runtime::CheckClusterVersion(
+        peer_cluster_versions_, context_.cluster_version, context_.options.topology.GetName(peer_));
+    if (!status.ok()) return Fail(status);
+  }
+  if (state_ == State::kOpen || state_ == State::kAwaitingReply) Enqueue(version_frame);
+}
+
+std::optional<uint32_t> Link::FindMaxClusterVersion() const {
+  return state_ == State::kOpen ? std::optional(peer_cluster_versions_.max) : std::nullopt;
+}
+
 bool Link::DialIfKeptConnected() {
   if (!is_kept_connected_ || state_ != State::kIdle) return false;
   Dial();
@@ -154,6 +169,7 @@ void Link::Open(const wire::Handshake& handshake) {
   peer_incarnation_ = handshake.incarnation();
   peer_sequence_ = handshake.sequence();
   peer_replacement_count_ = GetReplacementCount(handshake, peer_);
+  peer_cluster_versions_ = GetClusterVersions(handshake);
   backoff_ = kMinBackoff;
   is_warm_ = false;
   unacknowledged_since_ = kDistantFuture;
@@ -202,6 +218,7 @@ Status Link::HandlePayload(std::string_view payload) {
     message = *std::move(assembled);
   }
   if (message.has_configuration()) return context_.on_configuration(message.configuration());
+  if (message.has_cluster_version()) return context_.AdoptPeerVersion(message.cluster_version());
   if (message.has_replacement_counts()) {
     const auto& counts = message.replacement_counts().counts();
     context_.on_replacement_counts(ReplacementCounts(counts.begin(), counts.end()));

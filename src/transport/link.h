@@ -36,6 +36,12 @@ class Link {
   // otherwise sends it `changes_frame`.
   void ApplyConfiguration(const std::shared_ptr<const std::string>& changes_frame);
 
+  // Call it when the cluster version has risen. Closes the connection if the peer's release lacks
+  // that version, and otherwise sends it `version_frame`.
+  void ApplyClusterVersion(const std::shared_ptr<const std::string>& version_frame);
+  // Of the peer's release, while the link is open.
+  std::optional<uint32_t> FindMaxClusterVersion() const;
+
   void SetKeptConnected(bool is_kept_connected) { is_kept_connected_ = is_kept_connected; }
   // Returns true if it started a dial for KeepConnected.
   bool DialIfKeptConnected();
@@ -80,6 +86,7 @@ class Link {
   uint64_t peer_incarnation_ = 0;
   uint64_t peer_sequence_ = 0;
   uint32_t peer_replacement_count_ = 0;
+  runtime::VersionRange peer_cluster_versions_;
 
   boost::asio::steady_timer backoff_timer_;
   Duration backoff_;

@@ -3,9 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
-#include "model/arithmetic.h"
+#include "runtime/cluster_version.h"
 #include "transport/frame.h"
-#include "wire/protocol_version.h"
 
 namespace neurocut::transport {
 namespace {
@@ -33,6 +32,11 @@ uint32_t GetReplacementCount(const wire::Handshake& handshake, NodeId node) {
              : 0;
 }
 
+runtime::VersionRange GetClusterVersions(const wire::Handshake& handshake) {
+  const uint32_t max = handshake.max_cluster_version();
+  return {handshake.min_cluster_version() == 0 ? max : handshake.min_cluster_version(), max};
+}
+
 LinkContext::LinkContext(boost::asio::io_context& io_context, EventLoopOptions options,
                          std::optional<TlsContext> tls, uint64_t incarnation)
     : io_context(io_context),
@@ -46,8 +50,9 @@ LinkContext::LinkContext(boost::asio::io_context& io_context, EventLoopOptions o
 
 void LinkContext::AppendHandshake(Stream& stream, NodeId receiver, const Status& refusal) {
   wire::Handshake handshake;
-  handshake.set_protocol_version(kProtocolVersion);
-  handshake.set_arithmetic_version(model::kArithmeticVersion);
+  handshake.set_max_cluster_version(options.cluster_versions.max);
+  handshake.set_min_cluster_version(options.cluster_versions.min);
+  handshake.set_cluster_version(cluster_version);
   handshake.set_cluster_id(options.cluster_id);
   handshake.set_model_fingerprint(options.model_fingerprint);
   handshake.set_topology_shape(DescribeShape(options.topology));
@@ -78,7 +83,8 @@ StatusOr<std::optional<wire::Handshake>> LinkContext::ParseHandshake(
 }
 
 Status LinkContext::VerifyHandshake(const wire::Handshake& handshake, const Stream& stream) {
-  const Status sender_status = VerifySender(handshake, stream);
+  Status sender_status = VerifySender(handshake, stream);
+  if (sender_status.ok()) sender_status = VerifyVersions(handshake);
   const auto& counts = handshake.replacement_counts();
   if (sender_status.ok()) on_replacement_counts(ReplacementCounts(counts.begin(), counts.end()));
   if (!handshake.refusal().empty()) {
@@ -117,10 +123,14 @@ Status LinkContext::AdoptConfiguration(const wire::Handshake& handshake,
 }
 
 Status LinkContext::VerifySender(const wire::Handshake& handshake, const Stream& stream) {
-  RETURN_IF_ERROR(ExpectEqual("protocol version", handshake.protocol_version(), kProtocolVersion));
+  if (const runtime::VersionRange range = GetClusterVersions(handshake);
+      std::max(range.min, options.cluster_versions.min) >
+      std::min(range.max, options.cluster_versions.max)) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "protocol versions are [{} to {}], expected one of [{} to {}]", range.min,
+                     range.max, options.cluster_versions.min, options.cluster_versions.max);
+  }
   RETURN_IF_ERROR(ExpectEqual("cluster id", handshake.cluster_id(), options.cluster_id));
-  RETURN_IF_ERROR(
-      ExpectEqual("arithmetic version", handshake.arithmetic_version(), model::kArithmeticVersion));
   RETURN_IF_ERROR(
       ExpectEqual("model fingerprint", handshake.model_fingerprint(), options.model_fingerprint));
   RETURN_IF_ERROR(
@@ -148,6 +158,20 @@ Status LinkContext::VerifySender(const wire::Handshake& handshake, const Stream&
   }
   if (!tls) return OkStatus();
   return ExpectEqual("certificate name", certificate_name, GetCertificateName(name, count));
+}
+
+Status LinkContext::VerifyVersions(const wire::Handshake& handshake) {
+  RETURN_IF_ERROR(AdoptPeerVersion(handshake.cluster_version()));
+  if (cluster_version == 0) return OkStatus();
+  return runtime::CheckClusterVersion(GetClusterVersions(handshake), cluster_version,
+                                      options.topology.GetName(NodeId(handshake.sender())));
+}
+
+Status LinkContext::AdoptPeerVersion(uint32_t version) {
+  if (version <= cluster_version) return OkStatus();
+  on_cluster_version(version);
+  return runtime::CheckClusterVersion(options.cluster_versions, version,
+                                      options.topology.GetName(options.self));
 }
 
 void LinkContext::LogWarning(std::string_view message) {

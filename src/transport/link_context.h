@@ -16,6 +16,7 @@ namespace neurocut::transport {
 inline constexpr Duration kHandshakeTimeout = 10s;
 
 uint32_t GetReplacementCount(const wire::Handshake& handshake, NodeId node);
+runtime::VersionRange GetClusterVersions(const wire::Handshake& handshake);
 
 // What the links of one node share. Used only on the node's thread.
 struct LinkContext {
@@ -35,6 +36,9 @@ struct LinkContext {
   // TLS, authenticated. Passes such a sender's configuration and counts to on_configuration and
   // on_replacement_counts, also if it refuses.
   Status VerifyHandshake(const wire::Handshake& handshake, const Stream& stream);
+  // Takes the cluster version that an authenticated peer knows of. Fails if this node cannot speak
+  // the highest known one.
+  Status AdoptPeerVersion(uint32_t version);
   // Logs at most a burst of 10 lines, and then one a second.
   void LogWarning(std::string_view message);
 
@@ -47,6 +51,7 @@ struct LinkContext {
   Random random;
   TransportCounters counters;
   uint64_t handshake_count = 0;
+  uint32_t cluster_version = 0;  // 0 while it is unknown, and then in options.cluster_versions.
   TimePoint warning_quota_time = kDistantPast;
 
   std::move_only_function<void(NodeId sender, wire::Envelope& message)> on_message;
@@ -54,11 +59,14 @@ struct LinkContext {
   std::move_only_function<void(const ReplacementCounts& counts)> on_replacement_counts;
   // Likewise for removed nodes. Fails if the changes conflict with the topology.
   std::move_only_function<Status(const wire::Configuration& changes)> on_configuration;
+  // Raises cluster_version. May close open links, and halt this node.
+  std::move_only_function<void(uint32_t version)> on_cluster_version;
   std::vector<NodeId> failed_peers;     // Not reported to the node yet.
   std::vector<NodeId> unflushed_peers;  // Their links have new output.
 
  private:
   Status VerifySender(const wire::Handshake& handshake, const Stream& stream);
+  Status VerifyVersions(const wire::Handshake& handshake);
   Status AdoptConfiguration(const wire::Handshake& handshake, const std::string& certificate_name);
 };
 

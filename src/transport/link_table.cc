@@ -76,6 +76,21 @@ void LinkTable::ApplyConfiguration(uint64_t old_number) {
   }
 }
 
+void LinkTable::ApplyClusterVersion() {
+  wire::Envelope message;
+  message.set_cluster_version(context_.cluster_version);
+  const auto frame =
+      std::make_shared<const std::string>(*EncodeFrame(message, context_.has_checksums()));
+  for (const std::unique_ptr<Link>& link : links_) {
+    if (link) link->ApplyClusterVersion(frame);
+  }
+}
+
+std::optional<uint32_t> LinkTable::FindMaxClusterVersion(NodeId peer) const {
+  const std::unique_ptr<Link>& link = links_.at(peer.value());
+  return link ? link->FindMaxClusterVersion() : std::nullopt;
+}
+
 void LinkTable::CheckHealth(TimePoint now) {
   dial_quota_ = kMaxDialsPerCheck;
   size_t warm_up_quota = kMaxWarmUpsPerCheck;

@@ -22,6 +22,9 @@ class LinkTable {
   // Call it when the topology has advanced from `old_number`. Each peer gets the changes before any
   // later message, so no message names a node that its receiver does not know.
   void ApplyConfiguration(uint64_t old_number);
+  // Call it when LinkContext::cluster_version has risen.
+  void ApplyClusterVersion();
+  std::optional<uint32_t> FindMaxClusterVersion(NodeId peer) const;
   // Applies timeouts and starts some KeepConnected dials. Call it a few times a second.
   void CheckHealth(TimePoint now);
   void KeepConnected(std::span<const NodeId> peers);

@@ -138,6 +138,65 @@ TEST_P(LinkTest, RefusesMismatchedHandshakes) {
   options.topology = {.controller_count = 2, .gateway_count = 0, .names = options.topology.names};
   ExpectRefusal(options, "topology");
   ExpectRefusal(MakeOptions(0), "receiver id", 2);
+  options = MakeOptions(0);
+  options.cluster_versions = {.min = 100, .max = 101};
+  ExpectRefusal(options, "protocol versions");
+}
+
+class ClusterVersionTest : public LinkTest {
+ protected:
+  EventLoopOptions MakeReleaseOptions(uint32_t index, runtime::VersionRange versions) {
+    EventLoopOptions options = MakeOptions(index);
+    options.cluster_versions = versions;
+    return options;
+  }
+
+  template <typename Function>
+  static auto CallOnLoop(TestNode& node, Function function) {
+    return boost::asio::post(node.loop().io_context(), boost::asio::use_future(function)).get();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, ClusterVersionTest, testing::Bool());
+
+TEST_P(ClusterVersionTest, PrecedesTheMessagesThatFollowItsAdoption) {
+  TestNode first(MakeReleaseOptions(0, {4, 6}));
+  TestNode second(MakeReleaseOptions(1, {4, 7}));
+  Introduce(first, second);
+  first.Start();
+  second.Start();
+  // The first version travels in the handshake, and the second on the open link.
+  for (const uint32_t version : {5, 6}) {
+    CallOnLoop(first, [&] { first.loop().AdoptClusterVersion(version); });
+    first.Send(1, {"payload"});
+    ASSERT_EQ(second.WaitForEvents(version - 4).payloads.size(), version - 4);
+    EXPECT_EQ(CallOnLoop(second, [&] { return second.loop().GetClusterVersion(); }), version);
+  }
+  EXPECT_EQ(CallOnLoop(first, [&] { return first.loop().FindMaxClusterVersion(NodeId(1)); }), 7);
+  EXPECT_FALSE(CallOnLoop(first, [&] { return first.loop().FindMaxClusterVersion(NodeId(2)); }));
+}
+
+TEST_P(ClusterVersionTest, ClosesTheOpenLinkOfAnOlderRelease) {
+  TestNode newer(MakeReleaseOptions(0, {4, 5}));
+  TestNode older(MakeReleaseOptions(1, {4, 4}));
+  Introduce(newer, older);
+  newer.Send(1, {"payload"});
+  newer.Start();
+  older.Start();
+  ASSERT_EQ(older.WaitForEvents(1).payloads.size(), 1);
+  CallOnLoop(newer, [&] { newer.loop().AdoptClusterVersion(5); });
+  EXPECT_EQ(older.WaitForEvents(2).failure_count, 1);
+}
+
+TEST_P(ClusterVersionTest, RefusesAReleaseThatSkipsAFinalization) {
+  TestNode member(MakeReleaseOptions(0, {4, 5}));
+  TestNode newer(MakeReleaseOptions(1, {5, 6}));
+  Introduce(member, newer);
+  member.loop().AdoptClusterVersion(4);
+  member.Send(1, {"payload"});
+  member.Start();
+  newer.Start();
+  EXPECT_EQ(member.WaitForEvents(1).failure_count, 1);
+  EXPECT_TRUE(newer.WaitForEvents(0).payloads.empty());
 }
 
 class TlsLinkTest : public LinkTest {};

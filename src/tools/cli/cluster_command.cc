@@ -11,6 +11,7 @@
 #include "plan/sizing.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/command.h"
+#include "tools/cli/upgrade_commands.h"
 #include "tools/client/admin_action.h"
 #include "tools/client/cluster_changes.h"
 #include "tools/launcher/online_resize.h"
@@ -162,7 +163,8 @@ void AddStateCommand(CLI::App& group, const std::string& name, const std::string
 }  // namespace
 
 void AddClusterCommand(CLI::App& app) {
-  CLI::App& group = *app.add_subcommand("cluster", "Change the nodes of a running cluster");
+  CLI::App& group =
+      *app.add_subcommand("cluster", "Change or upgrade the nodes of a running cluster");
   group.require_subcommand(1);
   auto options = std::make_shared<ClusterOptions>();
 
@@ -197,6 +199,7 @@ void AddClusterCommand(CLI::App& app) {
       group, "remove", "Drain nodes, and remove them for good",
       [](Change& change, const std::string& name) { change.add_removed_names(name); }, "removed",
       "removed");
+  AddUpgradeCommands(group);
 }
 
 }  // namespace neurocut::tools

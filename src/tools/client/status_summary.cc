@@ -117,6 +117,15 @@ void AppendChanges(const Json& json, std::string& output) {
   if (const std::string repair = json.value("repair", ""); !repair.empty()) {
     AppendLine("Repair", repair, output);
   }
+  const uint32_t version = json.value("cluster_version", 0U);
+  const auto upgraded_count = std::ranges::count_if(json.at("nodes"), [&](const Json& node) {
+    return version != 0 && node.value("max_cluster_version", 0U) > version;
+  });
+  if (upgraded_count == 0) return;
+  AppendLine("Upgrade",
+             fmt::format("{} of {} nodes support a cluster version above {}; not finalized",
+                         upgraded_count, json.at("nodes").size(), version),
+             output);
 }
 
 void AppendNodes(const Json& json, StatusStyle style, std::string& output) {

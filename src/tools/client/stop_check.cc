@@ -1,0 +1,62 @@
+#include "tools/client/stop_check.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace neurocut::tools {
+namespace {
+
+// Nodes that can do each other's work.
+struct Group {
+  std::string role;
+  size_t node_count = 0;
+  size_t remaining_count = 0;  // Healthy and active, and not to be stopped.
+  size_t stopped_count = 0;    // Running, and to be stopped.
+};
+
+size_t GetRequiredCount(const Group& group) {
+  if (group.role == "controller") return group.node_count / 2 + 1;
+  return group.role == "server" ? std::clamp<size_t>(group.node_count - 1, 1, 2) : 1;
+}
+
+}  // namespace
+
+Status CheckNodesMayStop(const nlohmann::json& status, std::span<const std::string> names) {
+  if (status.at("phase") != "running") {
+    return MakeError(StatusCode::kFailedPrecondition, "the cluster's phase is {}: {}",
+                     status.at("phase").dump(), status.at("detail").dump());
+  }
+  std::map<std::string, Group> groups;  // By description.
+  std::vector<std::string> unknown_names(names.begin(), names.end());
+  for (const nlohmann::json& node : status.at("nodes")) {
+    const std::string role = node.at("role");
+    const bool is_stopped = std::erase(unknown_names, node.at("name").get<std::string>()) != 0;
+    if (role != "controller" && node.value("state", "active") != "active") continue;
+    Group& group = groups[role == "server" ? "servers of partition " + node.at("partition").dump()
+                                           : role + "s"];
+    group.role = role;
+    ++group.node_count;
+    group.remaining_count += !is_stopped && node.at("health") == "healthy";
+    group.stopped_count += is_stopped && node.at("health") != "down";
+  }
+  if (!unknown_names.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "the cluster has no node {:?}",
+                     unknown_names.front());
+  }
+  for (const auto& [description, group] : groups) {
+    if (group.role == "server" && group.stopped_count > 1) {
+      return MakeError(
+          StatusCode::kFailedPrecondition,
+          "{} {} would stop, and may hold both copies of a checkpoint; expected at most 1",
+          group.stopped_count, description);
+    }
+    if (group.stopped_count == 0 || group.remaining_count >= GetRequiredCount(group)) continue;
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "{} of the {} {} would remain healthy; expected at least {}",
+                     group.remaining_count, group.node_count, description, GetRequiredCount(group));
+  }
+  return OkStatus();
+}
+
+}  // namespace neurocut::tools

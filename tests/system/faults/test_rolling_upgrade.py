@@ -1,0 +1,82 @@
+"""The runbook "Upgrade in turn", with the release that tests/next_release builds."""
+
+import os
+import signal
+from pathlib import Path
+
+from harness.fault_cluster import FaultCluster
+from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
+
+NEXT_BINARY = Path(os.environ.get("NEUROCUT_NEXT_BINARY", BINARY.with_name("neurocut_next")))
+
+
+class MixedCluster(FaultCluster):
+    def __init__(self, directory):
+        super().__init__(directory)
+        self.binaries = {}
+
+    def build_node_command(self, name):
+        return [self.binaries.get(name, BINARY), *super().build_node_command(name)[1:]]
+
+    def run_cluster_command(self, *arguments):
+        return self.run_client("cluster", *arguments, check=False)
+
+    def restart_with_binary(self, binary, *names):
+        def may_stop():
+            return self.run_cluster_command("ok-to-stop", *names).returncode == 0
+
+        wait_until(may_stop, f"{names} may stop")
+        for name in names:
+            assert self.stop_node(name, signal.SIGTERM) == 0
+            self.binaries[name] = binary
+        self.start_nodes(*names)
+
+    def get_versions(self):
+        """Returns the cluster version, and the set of the nodes' highest versions."""
+        self.wait_until_healthy()
+        status = self.fetch_report()
+        return status["cluster_version"], {node["max_cluster_version"] for node in status["nodes"]}
+
+
+def test_every_node_is_upgraded_under_load_after_going_back_halfway(start_scenario):
+    scenario = start_scenario(MixedCluster, partitions=2, replicas=2)
+    cluster = scenario.cluster
+    version, _ = cluster.get_versions()
+    # The coordinator goes last, so that an upgraded one commits records for older nodes.
+    controllers = sorted(cluster.list_names("controller"), key=cluster.get_coordinator().__eq__)
+    replicas = list(zip(cluster.list_group(0), cluster.list_group(1), strict=True))
+    gateways = cluster.list_names("gateway")
+    first_half = [controllers[0], gateways[0], *replicas[0]]
+    second_half = [controllers[1], gateways[1], *replicas[1]]
+    assert "would remain healthy" in cluster.run_cluster_command("ok-to-stop", *gateways).stderr
+
+    for names in (first_half, controllers[1:2]):
+        cluster.restart_with_binary(NEXT_BINARY, *names)
+    cluster.restart_with_binary(BINARY, controllers[2])
+    assert cluster.get_versions() == (version, {version, version + 1})
+    assert "5 of 9 nodes support a cluster version above" in cluster.run_client("status").stdout
+    assert "upgrade every node first" in cluster.run_cluster_command("finalize-upgrade").stderr
+    cluster.wait_for_training()
+    for names in (first_half, controllers[1:2]):
+        cluster.restart_with_binary(BINARY, *names)
+    assert cluster.get_versions() == (version, {version})
+
+    for names in (first_half, second_half, controllers[2:]):
+        cluster.restart_with_binary(NEXT_BINARY, *names)
+    assert cluster.get_versions() == (version, {version + 1})
+    result = cluster.run_cluster_command("finalize-upgrade")
+    assert f"The cluster version is {version + 1}." in result.stdout, result.stderr
+    cluster.wait_for_training()
+    scenario.check_load()
+
+    for name in (controllers[0], gateways[0], replicas[0][0]):
+        cluster.stop_node(name, signal.SIGTERM)
+        cluster.binaries[name] = BINARY
+        cluster.launch_node(name)
+        assert cluster.processes.pop(name).wait(TIMEOUT_SECONDS) == 1
+        assert "the upgrade is finalized" in cluster.get_log_file(name).read_text()
+        cluster.binaries[name] = NEXT_BINARY
+        cluster.start_nodes(name)
+    assert cluster.get_versions() == (version + 1, {version + 1})
+    cluster.stop()
+    cluster.verify_histories()
