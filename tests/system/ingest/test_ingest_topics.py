@@ -6,9 +6,10 @@ import signal
 import ssl
 import subprocess
 
+import pytest
 from harness.ingest import ROW_TRACKING_MODEL
 from harness.kafka_broker import Partition, ScriptedBroker
-from harness.processes import is_stopped, wait_until
+from harness.processes import TIMEOUT_SECONDS, is_stopped, wait_until
 
 MALFORMED_VALUES = {
     b"not json": "JSON",
@@ -191,6 +192,26 @@ def test_recreated_topic_and_other_broker_cluster_stop_ingest(stream):
     longer[1].append_values(stream.rows.create_rows(5, is_expected=False), 1_700_000_000)
     stream.run_ingest(stream_name="payments-2", start_time="2024-01-01")
     stream.rows.expect_rows(new_rows)
+    stream.check_model()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="only the first message of the stream identifies a partition",
+)
+def test_recreated_topic_without_the_first_offset_stops_ingest(stream):
+    (original,) = stream.broker.create_topic("payments")
+    original.append_values(stream.rows.create_rows(20), timestamp=1_700_000_000)
+    stream.run_ingest()
+
+    (recreated,) = stream.broker.create_topic("payments")
+    recreated.append_values(stream.rows.create_rows(30, is_expected=False))
+    recreated.start_offset = 1
+    ingest = stream.start_ingest(until_end=True)
+    if ingest.process.wait(TIMEOUT_SECONDS) == 0:
+        pytest.fail("ingest exited with 0, and skipped the offsets 1 to 19 of the recreated topic")
+    assert "recreated" in ingest.wait_for_exit(1)
     stream.check_model()
 
 
