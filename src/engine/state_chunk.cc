@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <limits>
 #include <utility>
 
@@ -132,11 +133,18 @@ void DirtyCells::MarkCells(std::span<const Change> changes) {
 }
 
 void DirtyCells::ApplyMissedCuts(size_t block) {
-  const size_t end = std::min(word_count(), (block + 1) * kWordsPerBlock);
-  for (size_t index = block * kWordsPerBlock; index < end; ++index) {
-    increment_[index] = GetWord(ChunkScope::kSinceLastCut, index);
-    before_cut_[index] |= std::exchange(since_cut_[index], 0);
+  const size_t first = block * kWordsPerBlock;
+  const size_t count = std::min(kWordsPerBlock, word_count() - first);
+  // One array at a time: their equal offsets would make each load seem to depend on the last store.
+  const uint64_t* const marks = &since_cut_[first];
+  uint64_t* const all_marks = &before_cut_[first];
+  std::transform(marks, marks + count, all_marks, all_marks, std::bit_or());
+  if (cut_count_ - block_cut_counts_[block] == 1) {
+    std::copy_n(marks, count, &increment_[first]);
+  } else {
+    std::fill_n(&increment_[first], count, 0);
   }
+  std::fill_n(&since_cut_[first], count, 0);
   block_cut_counts_[block] = cut_count_;
 }
 
