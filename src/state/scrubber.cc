@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "state/scrub_pace.h"
+
 namespace neurocut::state {
 namespace {
 
@@ -180,7 +182,7 @@ Status Scrubber::ComputeRangeSlice(std::optional<RangeCheck>& check) {
 Status Scrubber::ComputePacedSlice() {
   const TimePoint now = environment_.GetTime();
   Progress& progress = *progress_;
-  progress.next_slice_time = now + kSliceInterval;
+  progress.next_slice_time = now + ScaleScrubInterval(kSliceInterval, environment_.topology(), environment_.self());
   if (!progress.index_check && !progress.range_check) {
     progress.pending_checkpoint_version = writer_.own_checkpoint_version();
     progress.pending_state_version = replica_.newest()->version();
@@ -209,7 +211,7 @@ Status Scrubber::ComputePacedSlice() {
     progress.part_index = 0;
     if (!MarkScrubbedSnapshots()) return OkStatus();
     progress.next_slice_time =
-        std::max(progress.next_slice_time, progress.scan_start_time + kMinScanInterval);
+        std::max(progress.next_slice_time, progress.scan_start_time + ScaleScrubInterval(kMinScanInterval, environment_.topology(), environment_.self()));
   }
   return OkStatus();
 }
