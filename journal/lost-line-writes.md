@@ -42,3 +42,6 @@ Still missed, as in e6a0ecc: losing both a line's write and that of its side arr
 | The servers alone | 1.07 (0.98 to 1.17) |
 | Training step | 1.10 (1.04 to 1.16) |
 | Bytes a connection | 9.63, from 9.37. e6a0ecc has 9.75 |
+
+At 2 + 1 + 1 partitions the counts cost 7% to 9%. [Prefetching them](shared-work.md#other-attempts) did not win that back.
+On a real server whose neuron lines were reset to their contents of 1 to 256 steps earlier, 675 of 720 scores were wrong before this change, and none after.

@@ -48,3 +48,11 @@ the scrub, beside it, used 0.24%. [neuron-records.md](neuron-records.md) measure
 - The states of a diverged replay first had plain random ids, which the history check took for lost commits. They are now marked.
 - Hashing only the cells that change missed a square sum so large that a step left it the same, while it made the weight NaN.
   A delta now names the square sum of every changed output weight.
+
+## Many servers on one host
+
+A fixed share of a core for each server made the scrub [the largest item](transport.md) on a crowded machine. Now more than 24 servers of a host divide the pace of 24.
+96 idle servers with 500,000 neurons in 16 partitions took 1.75 and 1.86 cores before, and 0.73 and 0.70 after, in alternating runs.
+
+The price is a later detection of what the line checksums miss, and an older fallback, by the same factor. Scans that an export or a rollback awaits stay unpaced.
+A pace from the core count would suit small hosts better, but would make the protocol read the machine. A scan of only the checksums would be far faster, but finds nothing that a read would not.
