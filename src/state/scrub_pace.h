@@ -12,7 +12,8 @@ namespace neurocut::state {
 inline constexpr int64_t kMaxFullPaceServerCount = 24;
 
 // The interval of `server`, given that of a server at the full pace.
-inline Duration ScaleScrubInterval(Duration interval, const runtime::Topology& topology, NodeId server) {
+inline Duration ScaleScrubInterval(Duration interval, const runtime::Topology& topology,
+                                   NodeId server) {
   const std::string& host = topology.members[server.value()].host;
   if (host.empty()) return interval;
   const int64_t server_count = std::ranges::count_if(topology.groups.servers(), [&](NodeId other) {

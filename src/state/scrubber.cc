@@ -182,7 +182,8 @@ Status Scrubber::ComputeRangeSlice(std::optional<RangeCheck>& check) {
 Status Scrubber::ComputePacedSlice() {
   const TimePoint now = environment_.GetTime();
   Progress& progress = *progress_;
-  progress.next_slice_time = now + ScaleScrubInterval(kSliceInterval, environment_.topology(), environment_.self());
+  progress.next_slice_time =
+      now + ScaleScrubInterval(kSliceInterval, environment_.topology(), environment_.self());
   if (!progress.index_check && !progress.range_check) {
     progress.pending_checkpoint_version = writer_.own_checkpoint_version();
     progress.pending_state_version = replica_.newest()->version();
@@ -210,8 +211,10 @@ Status Scrubber::ComputePacedSlice() {
   if (++progress.part_index == progress.checkpoint_versions.size()) {
     progress.part_index = 0;
     if (!MarkScrubbedSnapshots()) return OkStatus();
-    progress.next_slice_time =
-        std::max(progress.next_slice_time, progress.scan_start_time + ScaleScrubInterval(kMinScanInterval, environment_.topology(), environment_.self()));
+    progress.next_slice_time = std::max(
+        progress.next_slice_time,
+        progress.scan_start_time +
+            ScaleScrubInterval(kMinScanInterval, environment_.topology(), environment_.self()));
   }
   return OkStatus();
 }
