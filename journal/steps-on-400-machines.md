@@ -70,3 +70,12 @@ So the two runs do not show what the changes between them gained. Each load ran 
 0.1051 against 0.1066, and 0.0854 against 0.0857. The runs are too short for gate 5, but larger steps may be what fails it at 4x.
 
 Not tried: a cut at a deadline, staggered passes, weights from the routers' view of a trainer, training on idle scorers, fewer and larger gateways, and hedging in clients.
+
+## The questions for the third run
+
+One machine has no steal time, no tunnel and no groups of ten, so it cannot answer these:
+
+1. Does training alone hold 160,000 rows a second now that [hedges no longer dial at once](bug-hedges-dial-at-once.md), and how near does it get to 240,000?
+2. Do [more trainers](large-steps.md) shorten a step at 4x, and do scores pay for having fewer scorers?
+3. Do [fewer wakeups](wakeup-delays.md) bring 1x under gate 1? Are one-core machines a better place for client connections than three-core ones?
+4. Does hedging in the client hide a gateway whose host steals its time?
