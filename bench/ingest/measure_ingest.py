@@ -146,6 +146,7 @@ def run_ingest(cluster: Cluster, address: str, options: argparse.Namespace) -> N
     if options.labels:
         command += ["--labels-topic=labels", "--id-field=id", "--label-delay=1h"]
         command += ["--default-label=0", f"--label-directory={label_directory}"]
+        command += ["--has-earlier-labels"]
     start_time = time.monotonic()
     process = subprocess.Popen(command)
     _, exit_status, usage = os.wait4(process.pid, 0)

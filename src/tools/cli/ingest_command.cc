@@ -103,6 +103,10 @@ void AddLabelJoinOptions(CLI::App& command, IngestArguments& arguments) {
     topic->needs(option);
   }
   command
+      .add_flag("--has-earlier-labels", options.has_earlier_labels,
+                "The labels topic also covers the rows from before its first message")
+      ->needs(topic);
+  command
       .add_option("--label-directory", options.label_directory,
                   "Where the labels are cached (default: ~/.cache/neurocut/labels)")
       ->needs(topic);

@@ -52,6 +52,7 @@ struct IngestOptions {
   std::string id_field;
   int64_t label_delay_seconds = 0;
   bool default_label = false;
+  bool has_earlier_labels = false;  // Those of rows whose windows end before labels_topic begins.
   std::string label_directory;
 
   std::optional<int64_t> start_time;

@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 constexpr Duration kMetadataInterval = 200ms;
 constexpr Duration kExpiryInterval = 1h;
 constexpr size_t kOldestSampleSize = 100;
-constexpr int kTableFormatVersion = 2;
+constexpr int kTableFormatVersion = 3;
 
 StatusOr<fs::path> ChooseParentDirectory(const IngestOptions& options) {
   if (!options.label_directory.empty()) return fs::path(options.label_directory);
@@ -89,8 +89,10 @@ StatusOr<bool> LabelJoin::ReadLabels(TimePoint now) {
     if (const Status status = ExpireEntries(); !IsTransient(status)) RETURN_IF_ERROR(status);
   }
   incomplete_time_ = 0;
+  earliest_time_ = kUnknownTime;
   for (const LabelReader& reader : readers_) {
     incomplete_time_ = std::max(incomplete_time_, reader.progress().incomplete_time);
+    earliest_time_ = std::min(earliest_time_, reader.progress().earliest_time);
   }
   // A row that waits until then gets the last of its labels, however many the topic already has.
   if (ComputeReadTime() == 0) watermark_ = 0;
@@ -101,20 +103,31 @@ bool LabelJoin::IsWindowClosed(int64_t row_time) const {
   return watermark_ > 0 && watermark_ > row_time + context_.options.label_delay_seconds;
 }
 
-Status LabelJoin::CheckLabelsRetained(int64_t row_time) const {
-  if (incomplete_time_ == 0 || row_time > incomplete_time_) return OkStatus();
-  return MakeError(StatusCode::kDataLoss,
-                   "its row has the time {}, but retention may have deleted labels up to {} from "
-                   "the topic {}. To skip the rows that could lack them, give --start-time {}",
-                   FormatEventTime(row_time), FormatEventTime(incomplete_time_),
-                   context_.options.labels_topic, FormatEventTime(incomplete_time_ + 1));
+Status LabelJoin::CheckLabelsAvailable(int64_t row_time) const {
+  const IngestOptions& options = context_.options;
+  if (incomplete_time_ != 0 && row_time <= incomplete_time_) {
+    return MakeError(StatusCode::kDataLoss,
+                     "its row has the time {}, but retention may have deleted labels up to {} from "
+                     "the topic {}. To skip the rows that could lack them, give --start-time {}",
+                     FormatEventTime(row_time), FormatEventTime(incomplete_time_),
+                     options.labels_topic, FormatEventTime(incomplete_time_ + 1));
+  }
+  if (options.has_earlier_labels || earliest_time_ <= row_time + options.label_delay_seconds) {
+    return OkStatus();
+  }
+  return MakeError(
+      StatusCode::kDataLoss,
+      "its row has the time {0}, but the topic {1} begins over --label-delay later, at "
+      "{2}, and may lack its label. To skip the earlier rows, give --start-time {2}. "
+      "If the topic has their labels too, give --has-earlier-labels",
+      FormatEventTime(row_time), options.labels_topic, FormatEventTime(earliest_time_));
 }
 
 Status LabelJoin::SetLabel(Transaction& transaction) const {
   NEUROCUT_CHECK(IsWindowClosed(transaction.time));
   ASSIGN_OR_RETURN(const std::optional<bool> label, table_->FindLabel(transaction.id));
   transaction.has_joined_label = label.has_value();
-  transaction.label = label.value_or(context_.options.default_label);
+  transaction.label = label.value_or(transaction.label);
   return OkStatus();
 }
 

@@ -24,8 +24,9 @@ class LabelJoin {
 
   // Whether the labels topic has passed `row_time` by more than the delay.
   bool IsWindowClosed(int64_t row_time) const;
-  // Fails if retention has deleted labels that a row of this time may have.
-  Status CheckLabelsRetained(int64_t row_time) const;
+  // Fails if the topic may lack the label of a row of this time: retention has deleted it, or the
+  // topic begins after the row's window. Requires a closed window.
+  Status CheckLabelsAvailable(int64_t row_time) const;
   // Requires a closed window.
   Status SetLabel(Transaction& transaction) const;
   // Its later labels then count as late.
@@ -57,6 +58,7 @@ class LabelJoin {
   std::deque<LabelReader> readers_;  // By partition.
   int64_t watermark_ = 0;            // A read time that no added partition can contradict.
   int64_t incomplete_time_ = 0;      // The maximum over the readers.
+  int64_t earliest_time_ = 0;        // The minimum over the readers.
   bool has_learned_ids_ = false;     // Uncommitted ones.
   Status metadata_status_;
   TimePoint metadata_time_ = kDistantPast;  // The next is not due before it.

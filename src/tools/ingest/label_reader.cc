@@ -130,6 +130,9 @@ StatusOr<bool> LabelReader::AddMessage(KafkaMessage message, LabelProgress& prog
     if (unix_time_ >= progress.backlog_end_time) progress.time_before_pause = progress.latest_time;
     progress.backlog_end_time = std::min(event->time, unix_time_) + backlog_seconds;
   }
+  if (progress.earliest_time == 0 || event->time < progress.earliest_time) {
+    progress.earliest_time = event->time;
+  }
   progress.latest_time = std::max(progress.latest_time, event->time);
   if (progress.incomplete_time == kUnknownTime) progress.incomplete_time = progress.latest_time;
   if (!event->id) {

@@ -12,7 +12,8 @@ namespace neurocut::tools::ingest {
 // Stored in the label table with the labels that it covers.
 struct LabelProgress {
   int64_t next_offset = 0;
-  int64_t latest_time = 0;  // Of all labels and heartbeats; 0 before the first.
+  int64_t latest_time = 0;    // Of all labels and heartbeats; 0 before the first.
+  int64_t earliest_time = 0;  // Likewise.
   // Labels up to this time may be missing. kUnknownTime until a message follows deleted ones.
   int64_t incomplete_time = 0;
   int64_t malformed_run_length = 0;  // Since the last label.

@@ -48,6 +48,12 @@ StatusOr<Transaction> MessageParser::ParseTransaction(std::string_view value, in
   }
   if (options_.has_label_join()) {
     ASSIGN_OR_RETURN(transaction.id, ReadId(transaction_parser_));
+    ASSIGN_OR_RETURN(const std::string_view label,
+                     FindCell(transaction_parser_, options_.table.label_column));
+    // Any other value, such as "pending", stands for a label that is not known yet.
+    transaction.label =
+        label.empty() ? options_.default_label
+                      : labels_.ParseLabel(label, message_count_).value_or(options_.default_label);
   }
   if (!options_.score_field.empty()) {
     // The score serves only metrics, so a row without a valid one is still learned.

@@ -17,7 +17,7 @@ namespace neurocut::tools::ingest {
 struct Transaction {
   std::string json;  // An element of a request's "transactions".
   int64_t time = 0;
-  bool label = false;  // With a label join, it is set when the window has closed.
+  bool label = false;  // With a label join, a message of the labels topic may replace it.
   bool has_joined_label = false;
   Hash128 id;  // Only with a label join.
   std::optional<double> served_score;

@@ -81,7 +81,7 @@ StatusOr<std::optional<int64_t>> PartitionFeed::PeekRowTime() {
     return std::nullopt;
   }
   const int64_t time = next_row_->transaction.time;
-  if (const Status status = join_ ? join_->CheckLabelsRetained(time) : OkStatus(); !status.ok()) {
+  if (const Status status = join_ ? join_->CheckLabelsAvailable(time) : OkStatus(); !status.ok()) {
     const int64_t offset = next_row_->message.offset();
     StopAt(offset, AddContext(status, fmt::format("offset {}", offset)));
     return std::nullopt;

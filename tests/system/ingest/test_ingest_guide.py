@@ -79,9 +79,10 @@ def test_guide_leads_from_a_topic_to_scores(tmp_path, manage_cluster):
     with ScriptedBroker() as broker:
         variables["BROKERS"] = broker.address
         rows = [row | {"id": f"p-{1000 + i}"} for i, row in enumerate(make_transactions(0, 100))]
-        broker.create_topic("unlabelled-payments")[0].append_values(rows, time.time() - 8 * DAY)
+        now = time.time()
+        broker.create_topic("unlabelled-payments")[0].append_values(rows, now - 8 * DAY)
         (labels,) = broker.create_topic("chargebacks")
-        labels.append_values([re.findall(r"```json\n(.*)", GUIDE)[1].encode()], time.time() - DAY)
+        labels.append_values([re.findall(r"```json\n(.*)", GUIDE)[1].encode()], now - DAY)
         labels.append_values([{}])
         assert "Learned 100 rows, 1 positive" in follow_until(join_command, 4200)
 

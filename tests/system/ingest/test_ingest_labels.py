@@ -178,6 +178,41 @@ def test_malformed_labels_close_no_window(join):
     join.check_model()
 
 
+def test_label_in_a_payment_replaces_the_default(join):
+    (payments,) = join.broker.create_topic("payments")
+    (labels,) = join.broker.create_topic("chargebacks")
+    for own_label, expected_label in (1, 1), (True, 1), (0, 0), (None, 0), ("pending", 0):
+        (row,) = append_payments(join, payments, 0, 1, fraud=own_label)
+        join.rows.expect_rows([row | {"fraud": expected_label}])
+    for own_label in 0, 1:
+        (row,) = append_payments(join, payments, 0, 1, fraud=own_label)
+        append_labels(labels, 1, [row | {"fraud": 1 - own_label}])
+        join.rows.expect_rows([row | {"fraud": 1 - own_label}])
+    append_heartbeat(labels, 8)
+    join.run_ingest()
+    join.check_model()
+
+
+@pytest.mark.parametrize("has_earlier_labels", [False, True])
+def test_payments_from_before_the_labels_topic_teach_no_negatives(join, has_earlier_labels):
+    (payments,) = join.broker.create_topic("payments")
+    labels = join.broker.create_topic("chargebacks", 2)
+    early, later = (append_payments(join, payments, day, 20) for day in (0, 30))
+    append_labels(labels[1], 30, select_frauds(early + later if has_earlier_labels else later))
+    for partition in labels:
+        append_heartbeat(partition, 40)
+    output = join.run_ingest(exit_status=1)
+    join.check_model()
+    start_time = re.search(r"--start-time (\S+)\. .* --has-earlier-labels", output)[1]
+    if has_earlier_labels:
+        join.run_ingest(has_earlier_labels=True)
+        join.rows.expect_rows(early)
+    else:
+        assert "20 skipped offsets" in join.run_ingest(start_time=start_time)
+    join.rows.expect_rows(later)
+    join.check_model()
+
+
 def test_labels_that_retention_has_deleted_teach_no_negatives(join):
     (payments,) = join.broker.create_topic("payments", retention_ms=7 * DAY * 1000)
     (labels,) = join.broker.create_topic("chargebacks", retention_ms=DAY * 1000)
