@@ -47,7 +47,7 @@ The busiest group works for about 190 ms, and a pass that meets no long queue st
    so one slow server does not raise it. A silent server is still left at once.
 2. **Weights follow the latency that routers see.** A server's own busy time omits the tunnel and its routing. The new weights are an integral controller on the ratio to the group's mean latency.
 3. **All but three replicas train,** up to three quarters: 6 of 9, 7 of 10 and 10 of 14, where 5, 6 and 8 did.
-4. **Routers get equally many passes.** From about 120,000 rows on, some had two and the others one. This follows from the formula; its gain was not measured.
+4. **Routers get equally many passes.** From about 120,000 rows on, some had two and the others one. On quiet hosts and at 150,000 rows, the passes took 453 and 398 ms with it, against 520 (with three removals) and 417.
 
 Milliseconds for a step of 100,000 rows and, in brackets, for its passes. Each cell is one run of the closed loop:
 
@@ -59,7 +59,10 @@ Milliseconds for a step of 100,000 rows and, in brackets, for its passes. Each c
 | 1 and 3 | 497 (356) | **628** (446), with two removals |
 | 1, 2 and 3 | 476 (358) | 541 (375) |
 
-So together they gain 4% to 16% at capacity, and two seeds do not establish any one of them. Near saturation that decides whether a load holds. With `--load 4 --row-scale 32 --noise wakeups`, 3 + 4 s:
+So together they gain 4% to 16% at capacity, and two seeds do not establish any one of them. On two new seeds of `noisy`, with all four changes, the step fell from 592 to 523 ms and from 653 to 516.
+[24 simulated servers](noisy-hosts.md#one-slow-server-of-24) changed by at most 4%, with or without faults, but their acknowledgement p99 beside a slow server rose from 341 to 381 ms.
+
+Near saturation such a gain decides whether a load holds. With `--load 4 --row-scale 32 --noise wakeups`, 3 + 4 s:
 
 | | Thousand rows a second | Step, ms | Acknowledgement p99, s | Score p50 / p99, ms |
 |---|---|---|---|---|

@@ -132,3 +132,5 @@ The traces show this around each failed probe:
 All come from removals and elections after stalls under 400 ms, which remain open. `KnownIssueStallsBesideBrokenLinksInterruptService` shows the first kind, in 3 of 36 seeds. In those, 5 to 12 probes of a minute failed.
 
 Any change of the protocol changes these seeds.
+
+With commits on two replicas, 2 of seeds 1 to 80 of `always` still fail: 59 never has all nodes healthy at once, and 63 misses the liveness bound after 10 s of recoveries. We did not trace them.
