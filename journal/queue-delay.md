@@ -75,6 +75,14 @@ the [fix for shared inputs](bug-large-values-become-live-class.md), which affect
 `simulate_load --training-load 0.1`, one seed of 2 or 3 s: at `--load 4` nothing was refused on quiet or noisy hosts. At `--load 24` the gateways' links saturate; 173,000 of 600,000 scores a second were on time, and 91% had
 a reply within 100 ms. That run allowed a queue of 0.3 of the base latency, which is now 0.2.
 
+## A stall of the clients ended an overload
+
+The cases that missed 99% of answers within 100 ms had a few bursts of 150 ms, and nothing in between. We suspected the training steps. A log of every update showed a gap of 60 ms in the
+arrivals instead. It counted as spare capacity and ended the overload. The requests of that gap then came at once and were all admitted, and as work that a stalled client owed, they delayed the next
+detection by 130 ms. Now only the gaps that are too short for a stall count as spare capacity. A gap of over 200 ms still ends the overload, but owes nothing.
+
+The test is `StallOfTheClientsDoesNotEndAnOverload`. Requests of 200 rows have another cause: eight may arrive together by chance, so detection takes about 150 ms.
+
 ## Limits
 
 - With saturated links, the base latency is itself near the target, so about half of the admitted scores are late.

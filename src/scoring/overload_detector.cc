@@ -1,6 +1,7 @@
 #include "scoring/overload_detector.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/gateway_service.h"
 
@@ -38,12 +39,16 @@ void OverloadDetector::ObserveArrival(TimePoint now, bool is_idle) {
   const TimePoint last_time = std::exchange(arrival_time_, now);
   // Only answers cause updates, so the state of an idle gateway still describes its last load.
   if (is_idle && now > last_time + kRateWindow) {
-    is_overloaded_ = false;
     episode_.reset();
+    if (std::exchange(is_overloaded_, false)) return;  // Its missing work would be an overload too.
   }
   if (now > last_time + runtime::kMaxVersionAge) return;  // A new load, and no stall.
   const double missing_size = peak_throughput_ * ToSeconds(now - last_time);
-  if (missing_size < GetMaxExcess(peak_throughput_ / 2)) return;
+  if (missing_size < GetMaxExcess(peak_throughput_ / 2)) {
+    // A longer gap shows no spare capacity, since stalled clients send its requests afterwards.
+    if (is_overloaded_) excess_size_ -= GetCarriedRate() * ToSeconds(now - last_time);
+    return;
+  }
   owed_size_ = std::min((now < owed_until_ ? owed_size_ : 0) + missing_size,
                         peak_throughput_ * ToSeconds(runtime::kMaxVersionAge));
   owed_until_ = std::max(owed_until_, now + kCatchUpFactor * (now - last_time));
@@ -120,7 +125,7 @@ void OverloadDetector::UpdateOverload(TimePoint now, const Interval& interval) {
     overload_throughput_ +=
         GetWeight(interval.duration, kMaxQueueGap) * (throughput_ - overload_throughput_);
   }
-  excess_size_ += interval.offered_size - GetCarriedRate() * ToSeconds(interval.duration);
+  excess_size_ += interval.offered_size;
   excess_size_ = std::min(excess_size_, GetMaxExcess(peak_throughput_));
   is_overloaded_ = excess_size_ > 0 && now < queue_time_ + kMaxQueueGap;
 }
