@@ -97,11 +97,20 @@ bool ParameterReader::VerifyOldValues(ParameterIndex begin, ParameterIndex end) 
 bool ParameterReader::RestoreLine(LineIndex index, CellLine& line) const {
   const ParameterIndex begin = index * kCellsPerLine;
   const ParameterIndex end = std::min(size_t{begin} + kCellsPerLine, store_.cell_count());
-  for (size_t step = later_steps_.size(); step-- > 0;) {
+  // The first step that changed a cell has its value, so a hot line needs only the first few steps.
+  uint32_t remaining_mask = (1U << (end - begin)) - 1;
+  CellLine::ValueFlips flips{};
+  for (size_t step = 0; step < later_steps_.size() && remaining_mask != 0; ++step) {
     const std::span old_values = later_steps_[step]->FindOldValues(begin, end);
     if (!later_steps_[step]->VerifyOldValues(old_values, begin, end)) return false;
-    for (const Change& change : old_values) line.SetValue(change.index - begin, change.value);
+    for (const Change& change : old_values) {
+      const size_t offset = change.index - begin;
+      if ((remaining_mask >> offset & 1) == 0) continue;
+      remaining_mask ^= 1U << offset;
+      flips[offset] = line.WriteValue(offset, change.value);
+    }
   }
+  line.UpdateChecksum(flips, /*count_flips=*/0);
   return true;
 }
 

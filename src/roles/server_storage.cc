@@ -64,6 +64,8 @@ void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
 
 void ServerStorage::HandleDesiredState(const wire::DesiredState& desired_state) {
   synchronizer_.HandleDesiredState(desired_state);
+  desired_state_handle_ = replica_.FindCommitted(desired_state.state());
+  desired_state_expiry_time_ = environment_.GetTime() + environment_.tuning().GetStatusTimeout(environment_.topology());
   state::CheckpointRetention retention(desired_state.retention());
   checkpoint_store_.RemoveBefore(retention.first_version, std::move(retention.earlier_versions),
                                  FindResumeVersion(desired_state));
@@ -121,6 +123,7 @@ std::optional<Version> ServerStorage::FindResumeVersion(
 
 void ServerStorage::DiscardExpiredStates() {
   export_source_.DiscardExpiredLeases();
+  if (environment_.GetTime() >= desired_state_expiry_time_) desired_state_handle_.reset();
   replica_.TrimUndoLog();
   held_version_at_trim_ = checkpoint_writer_.GetHeldVersion();
 }
@@ -133,6 +136,7 @@ TimePoint ServerStorage::AdvanceTransfers() {
 
 void ServerStorage::ReleaseReplica() {
   release_replica_();
+  desired_state_handle_.reset();
   state_source_.DiscardLeases();
   delta_log_.ReleaseReplica();
   checkpoint_writer_.Reset();

@@ -84,6 +84,10 @@ class ServerStorage {
   state::Scrubber scrubber_;
   state::MemoryRepairer repairer_;
   std::optional<Version> held_version_at_trim_;
+  // A partial replay reads the states from this one on, however long it takes. The expiry bounds
+  // the memory of a server that gets steps, but no more desired states.
+  state::StateHandle desired_state_handle_;
+  TimePoint desired_state_expiry_time_ = kDistantPast;
 };
 
 }  // namespace neurocut::roles

@@ -166,6 +166,26 @@ INSTANTIATE_TEST_SUITE_P(Faults, LaggingSurvivorTest,
                          testing::Combine(testing::Values(Crash::kProcess, Crash::kPower),
                                           testing::Values(1U, 2U)));
 
+TEST(LaggingReplicaTest, PartialReplayOutlastsTheRetentionOfStates) {
+  RunScenario(kCluster, [](Simulation& run) {
+    const EventCounter events(run.cluster);
+    const std::vector<NodeId> members = run.cluster.topology().ListGroupMembers(PartitionId(0));
+    run.cluster.network().AddCut(members, {members.front()}, CutKind::kDrop, 400ms);
+    const int step_count = events.step_count;
+    ASSERT_TRUE(run.scheduler.RunUntil([&] { return events.step_count > step_count + 1; }, 1s));
+    for (const NodeId server : members | std::views::drop(1)) {
+      run.cluster.Kill(server, Crash::kProcess, 10s);
+    }
+    run.cluster.set_interceptor([](NodeId /*sender*/, NodeId /*receiver*/,
+                                   wire::Envelope& message) { return !message.has_row_read(); });
+    run.scheduler.RunFor(runtime::Tuning().storage.state_retention_duration + 500ms);
+    run.cluster.set_interceptor(nullptr);
+    run.scheduler.RunFor(5s);
+    EXPECT_GE(events.recovery_count, 1);
+    EXPECT_EQ(events.restore_count, 0);
+  });
+}
+
 TEST(LaggingReplicaTest, ReplicaCatchesUpUnderTheNextCoordinator) {
   RunScenario(kCluster, [](Simulation& run) {
     const EventCounter events(run.cluster);
