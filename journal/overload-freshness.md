@@ -57,6 +57,21 @@ B does not apply to dedicated trainers. Its cost on a large cluster without them
 
 At 4,800 scores a second, admitted scores rose from 920 to 1,300 a second to 1,480 to 1,650.
 
+## Preempted slices
+
+`test_three_times_the_capacity[heavy]` failed beside one busy process on each core: 83 batches were unacknowledged 60 s after the load. The load lasts until three steps have committed, and each of its seconds
+leaves 4.5 s of training. Steps of one batch took 3 s, so it lasted 13 s instead of 9. Training had 2% of the servers' time and not 20%: a preempted slice was charged like a costly row, and those of live scoring were not.
+Empty steps kept the version fresh, so no step became overdue.
+
+| Steps in 13 s of overload, on busy cores | Runs |
+|---|---|
+| Before | 7, 6, 5 |
+| No charge for long slices, which lets a costly batch make scores late | 7, 10 |
+| Charge only the second long slice in a row; a lone costly slice would be free | 6, 6 |
+| **Long slices of live scoring, which can only be preemption, offset the charges** | 8, 7 |
+
+The thread's CPU time would be exact, but a state machine has only the environment's clock. Giving an old step priority was rejected by reasoning: it would follow every pause of a server, when scores are behind too.
+
 ## Open
 
 The first second of an overload still admits a queue of about a second. A much larger jump in load may

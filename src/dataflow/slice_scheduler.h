@@ -53,16 +53,26 @@ class SliceScheduler {
   }
 
   // A slice covers at least one layer of one row. That of a very costly row counts as many slices.
+  // A long slice of live scoring was preempted, so it is not charged. It shows how much of the other
+  // classes' long slices is preemption too, and that part is forgiven.
   void ObserveSliceDuration(Duration duration) {
-    if (last_class_ == wire::LIVE_SCORING) return;  // A stall of the machine must not delay scores.
-    virtual_times_[last_class_] +=
+    const int64_t charge =
         last_stride_ *
         std::clamp<int64_t>(duration / kMaxUsualSliceDuration - 1, 0, kMaxChargedSliceCount);
+    if (last_class_ == wire::LIVE_SCORING) {
+      preemption_credit_ = std::min(preemption_credit_ + charge, kMaxPreemptionCredit);
+      return;
+    }
+    const int64_t forgiven_charge = std::min(charge, preemption_credit_);
+    preemption_credit_ -= forgiven_charge;
+    virtual_times_[last_class_] += charge - forgiven_charge;
   }
 
  private:
   static constexpr Duration kMaxUsualSliceDuration = 1ms;
   static constexpr int64_t kMaxChargedSliceCount = 50;  // A longer slice included a pause.
+  // One training slice with the highest charge.
+  static constexpr int64_t kMaxPreemptionCredit = 16 * kMaxChargedSliceCount;
   // Only bulk scoring saves slices while it has no work, so that its small share does not make an
   // occasional request slow.
   static constexpr int64_t kMaxSavedBulkSliceCount = 8;
@@ -74,6 +84,7 @@ class SliceScheduler {
   std::array<int64_t, 3> virtual_times_ = {};  // By class.
   wire::PassClass last_class_ = wire::LIVE_SCORING;
   int64_t last_stride_ = 0;
+  int64_t preemption_credit_ = 0;  // In virtual time.
 };
 
 }  // namespace neurocut::dataflow

@@ -65,7 +65,8 @@ void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
 void ServerStorage::HandleDesiredState(const wire::DesiredState& desired_state) {
   synchronizer_.HandleDesiredState(desired_state);
   desired_state_handle_ = replica_.FindCommitted(desired_state.state());
-  desired_state_expiry_time_ = environment_.GetTime() + environment_.tuning().GetStatusTimeout(environment_.topology());
+  desired_state_expiry_time_ =
+      environment_.GetTime() + environment_.tuning().GetStatusTimeout(environment_.topology());
   state::CheckpointRetention retention(desired_state.retention());
   checkpoint_store_.RemoveBefore(retention.first_version, std::move(retention.earlier_versions),
                                  FindResumeVersion(desired_state));

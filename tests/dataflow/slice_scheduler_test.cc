@@ -10,7 +10,7 @@ namespace {
 // Returns one character for each slice: 's' for live scoring, 't' for training, 'b' for bulk.
 std::string RecordSlices(Duration version_age, Duration bulk_delay,
                          std::string_view classes_with_work = "st", size_t slice_count = 10,
-                         Duration slice_duration = 300us) {
+                         Duration slice_duration = 300us, Duration live_slice_duration = 300us) {
   const TimePoint now{1000s};
   SliceScheduler scheduler;
   scheduler.ObserveCommit(now - version_age);
@@ -22,7 +22,7 @@ std::string RecordSlices(Duration version_age, Duration bulk_delay,
   };
   while (slices.size() < slice_count) {
     EXPECT_TRUE(scheduler.ComputeSlice(scheduler.FindOverdueWork(now, bulk_delay), compute_slice));
-    scheduler.ObserveSliceDuration(slice_duration);
+    scheduler.ObserveSliceDuration(slices.ends_with('s') ? live_slice_duration : slice_duration);
   }
   return slices;
 }
@@ -37,6 +37,11 @@ TEST(SliceSchedulerTest, TrainingHasPriorityOnlyWhileFreshnessIsAtRisk) {
 
 TEST(SliceSchedulerTest, LongTrainingSliceCountsAsSeveral) {
   EXPECT_EQ(std::ranges::count(RecordSlices(0s, 0s, "st", 410, 10ms), 't'), 10);
+}
+
+TEST(SliceSchedulerTest, PreemptionOfAllSlicesLeavesTrainingItsShare) {
+  EXPECT_EQ(std::ranges::count(RecordSlices(0s, 0s, "st", 410, 10ms, 10ms), 't'), 82);
+  EXPECT_LT(std::ranges::count(RecordSlices(0s, 0s, "st", 410, 40ms, 1ms), 't'), 5);
 }
 
 TEST(SliceSchedulerTest, BulkScoringGetsTheSmallestShare) {

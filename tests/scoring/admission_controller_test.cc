@@ -162,7 +162,8 @@ TEST_P(AdmissionControllerTest, StallOfTheClientsDoesNotEndAnOverload) {
   for (const Duration duration : {30ms, 60ms, 120ms, 180ms}) {
     RunFor(5s, {3 * kPassingRate});
     // The last answers come during the stall, and update the estimates.
-    const QueueModel::Conditions stall = {.offered_rate = 3 * kPassingRate, .is_cluster_stalled = true, .is_client_stalled = true};
+    const QueueModel::Conditions stall = {
+        .offered_rate = 3 * kPassingRate, .is_cluster_stalled = true, .is_client_stalled = true};
     RunFor(duration, stall);
     RunFor(10ms, {.offered_rate = 3 * kPassingRate, .is_client_stalled = true});
     EXPECT_GT(RunFor(1ms, {3 * kPassingRate}).refused_count, 2 * kPassingRate * ToSeconds(duration))

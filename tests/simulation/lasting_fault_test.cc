@@ -69,8 +69,9 @@ TEST(KnownIssueTest, RestartOfAGroupBesideHungCheckpointDisksStopsScores) {
       Machine& machine = run.cluster.GetMachine(server);
       machine.read_resume_time = machine.write_resume_time = run.scheduler.now() + 30s;
     }
+    // By their return, the other group has dropped the states that a partial replay would read.
     for (const NodeId server : topology.ListGroupMembers(PartitionId(1))) {
-      run.cluster.Kill(server, Crash::kProcess, 100ms);
+      run.cluster.Kill(server, Crash::kProcess, 4s);
     }
     run.scheduler.RunFor(10s);
     run.clients.TakeCounters();
