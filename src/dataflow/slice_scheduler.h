@@ -53,12 +53,11 @@ class SliceScheduler {
   }
 
   // A slice covers at least one layer of one row. That of a very costly row counts as many slices.
-  // A long slice of live scoring was preempted, so it is not charged. It shows how much of the other
-  // classes' long slices is preemption too, and that part is forgiven.
+  // A long slice of live scoring was preempted, so it is not charged. It shows how much of the
+  // other classes' long slices is preemption too, and that part is forgiven.
   void ObserveSliceDuration(Duration duration) {
-    const int64_t charge =
-        last_stride_ *
-        std::clamp<int64_t>(duration / kMaxUsualSliceDuration - 1, 0, kMaxChargedSliceCount);
+    const int64_t charge = last_stride_ * std::clamp<int64_t>(duration / kMaxUsualSliceDuration - 1,
+                                                              0, kMaxChargedSliceCount);
     if (last_class_ == wire::LIVE_SCORING) {
       preemption_credit_ = std::min(preemption_credit_ + charge, kMaxPreemptionCredit);
       return;
