@@ -13,6 +13,12 @@ It was undone, because a failure around a replacement [stopped the cluster](bug-
 **Open: the stop itself.** Only new members can have a longer timeout, and a cold start needs about 35 fsyncs in a row. Starting it after 3 s instead of 13 s did not help:
 in three runs no batch was acknowledged for 29, 39 and 47 s, the last two on a heavily loaded machine. From the new generation to the first vote alone took 17 s.
 A timeout that is long from the start would slow every failover.
-Restarting a member on its own files with another timeout was rejected untried: the bootstrap protocol is safe only because no member is ever restarted.
+
+**A third attempt, not merged.** The controller sampled an fsync while its member had no leader or a long timeout. It then killed the member, checked that its log reached
+the last applied index, and relaunched it on the same files with a fitting timeout. In one run each, a recovered disk got its 160 ms back after 2.4 s, without its vote for 0.14 s,
+and the stop fell to 23 s. A relaunch on the slow disk took 10 to 15 s until the member served. That still fails the test, and it gives up the rule that no member is
+ever restarted, on which the bootstrap protocol's safety rests. It needs a review and the fault tests first.
+
+An untried option keeps every timeout long, and lets the controllers start elections by sending raft's `MsgTimeoutNow` to a peer port. No member would restart.
 
 **Tests.** `test_members_shorten_their_election_timeout_after_slow_disks_recover` and `test_commits_go_on_when_every_fsync_becomes_slow` are expected failures.

@@ -175,6 +175,16 @@ The capacity is now in frauds, whatever their error:
 A stream with a third or a tenth of its chargebacks still leaves 24 or 19 of the 30 at its worst. With the capacity of 8 frauds it was 23 or 16, so the capacity is not the cause.
 The permitted share of one half is. A quarter was worse, as above, and a share near 1 would weight every ordinary stream: the labels are those of a real fall of the fraud rate.
 
+After that change, the tester's chargeback feeds briefly gave 175 false declines instead of 26. No good row of them had lost weight. The history had, by 267 rows,
+and that model happened to react far more to one step: four histories and offsets gave 26, 27, 52 and 175 with the same rule. Its frauds had errors of about 0.2,
+so a bucket of 8 admitted some 40 of them at once. That capacity is now in usual frauds too. The figures of the earlier sections precede this.
+
+| Least error of a usual fraud | Worst false declines of 4,951, from 7 to 11: 50 + 50, 90 + 10, and 50 + 50 on another history |
+|---|---|
+| 1 | 175, 158, 52 |
+| 0.5 | 52, 63, 15 |
+| 0.375 (chosen) | 23, 29, 17. The log loss on 890,000 rows stayed 0.0116. |
+
 The same test found that 20 consecutive frauds of a mixed stream were refused in batches of 10, and that `train` dropped most of the weight of a review file with 50% frauds.
 A refusal now needs over 20 rows in one batch, and `train` refuses such a file before it sends a row.
 

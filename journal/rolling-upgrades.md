@@ -27,3 +27,6 @@ Its peers then close their links, and it exits at its next handshake, like any o
 
 A second build with other `.proto` files recompiles nearly everything, which takes about 25 CPU minutes. CI therefore links `neurocut_next` from the same libraries
 and another `release.cc`. It has one more version, and writes fields that the other binary orders differently or does not know.
+
+The same test also passed once with a real second build. That had a new field of `Record` between known ones, and from version 5 on it sent heartbeats under another field of `Envelope`.
+No score was refused, also while half of the nodes went back.

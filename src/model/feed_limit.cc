@@ -20,6 +20,9 @@ constexpr double kMinMarginShare = 0.25;
 // Of the usual error. With less, the other label's rows get a lower weight.
 constexpr double kMinErrorShare = 0.5;
 
+// A few surprising rows must fit into the bucket of any model.
+constexpr double kMinRowError = 0.375;
+
 double ComputeUsualError(const FeedUsage& usage, double row_count) {
   return row_count * usage.history_error / std::max(usage.history_rows, usage.history_error + 1);
 }
@@ -60,9 +63,17 @@ Refill ComputeRefill(const FeedLimit& limit, const FeedUsage& usage, const StepL
                              kMinMarginShare * usual_error)};
 }
 
-// An admin may have lowered burst_rows below excess_error.
+// The errors of burst_rows usual rows. An accurate model would otherwise take many more rows in one
+// step, which can multiply its scores.
+double ComputeCapacity(const FeedLimit& limit, const FeedUsage& usage) {
+  const double row_error =
+      usage.history_error == 0 ? 1 : ComputeUsualError(usage, GetRowRatio(limit));
+  return static_cast<double>(limit.burst_rows) * std::clamp(row_error, kMinRowError, 1.0);
+}
+
+// The capacity may have fallen below excess_error.
 double ComputeAvailableError(const FeedLimit& limit, const FeedUsage& usage) {
-  return std::max(0.0, static_cast<double>(limit.burst_rows) - usage.excess_error);
+  return std::max(0.0, ComputeCapacity(limit, usage) - usage.excess_error);
 }
 
 }  // namespace
@@ -95,7 +106,7 @@ void FeedUsage::AddStep(const FeedLimit& limit, const StepLabels& step, LabelWei
     *this = {.discounted_rows = discounted_rows};
     return;
   }
-  const auto burst_rows = static_cast<double>(limit.burst_rows);
+  const double capacity = ComputeCapacity(limit, *this);
   const auto row_count = static_cast<double>(step.row_counts[limit.label]);
   const double weight = weights[limit.label];
   const double error = weight * ToFloat(step.errors[limit.label]);
@@ -107,8 +118,8 @@ void FeedUsage::AddStep(const FeedLimit& limit, const StepLabels& step, LabelWei
       0.0, ComputeMaxMissingError(limit, *this));
   const Refill refill = ComputeRefill(limit, *this, step);
   const double sum =
-      std::min(excess_error, burst_rows) + error - other_weight * refill.expected_error;
-  excess_error = sum > 0 ? std::clamp(sum - refill.margin, 0.0, burst_rows)
+      std::min(excess_error, capacity) + error - other_weight * refill.expected_error;
+  excess_error = sum > 0 ? std::clamp(sum - refill.margin, 0.0, capacity)
                          : std::max(sum, -static_cast<double>(kMaxFeedCreditRows)) /
                                (1 + row_count / kCreditHalvingRows);
   const double divisor = 1 + error / kHistoryHalvingError;

@@ -30,7 +30,7 @@ inline constexpr uint64_t kMaxFeedCreditRows = 150;
 // Its unit is the error of a row that the model gets entirely wrong.
 struct FeedLimit {
   bool label = true;        // The limited label.
-  uint64_t burst_rows = 0;  // The capacity of the bucket. 0 means no limit.
+  uint64_t burst_rows = 0;  // The bucket holds their usual error. 0 means no limit.
   // This many rows of the other label add at least one more than is usual. Never 0.
   uint64_t interval_rows = 1;
 

@@ -91,6 +91,13 @@ TEST(FeedUsageTest, RunOfTheOtherLabelIsAsShortForAModelWithSmallErrors) {
   }
 }
 
+TEST(FeedUsageTest, BurstHasTheErrorsOfUsualRows) {
+  for (const auto& [history_error, expected_rows] : {std::pair(1000., 8), {500., 4}, {10., 3}}) {
+    const model::FeedUsage usage{.history_error = history_error, .history_rows = 100'000};
+    EXPECT_EQ(usage.CountAvailableRows(kLimit), expected_rows);
+  }
+}
+
 TEST_F(FeedWeightTest, ModelWhoseErrorsVanishKeepsAllWeight) {
   const model::StepLabels step{.row_counts = {990, 10}};
   for (int index = 0; index < 100; ++index) {
@@ -113,7 +120,7 @@ TEST_F(FeedWeightTest, LateBatchRestoresTheScoresThatItsNegativeRowsLowered) {
 TEST_F(FeedWeightTest, CreditIsBoundedAndDoesNotLast) {
   logit_ = 0;  // Like an empty model.
   ApplyStep(1000, 0);
-  EXPECT_EQ(usage_.CountAvailableRows(kLimit), kLimit.burst_rows + model::kMaxFeedCreditRows);
+  EXPECT_EQ(-usage_.excess_error, model::kMaxFeedCreditRows);
   SendEvents(100'000, 0.01, 200);
   EXPECT_LT(usage_.CountAvailableRows(kLimit), 2 * kLimit.burst_rows);
 }
