@@ -41,6 +41,9 @@ while they are still readable. The failure domains follow the *active* servers. 
 The first removal rule required scrubbed copies of each snapshot in two domains. In 2 of the first 60 simulation seeds a removal then never ended. If every writer has ended before its scan, no copy can become
 scrubbed. The rule now applies only if the outgoing server has a scrubbed copy, and the next 200 seeds, drawn with more repairs, passed.
 
+Seeds 1 to 1,500 of `simulate --admin --node-changes` then had one failure, 67 s after its last change. A snapshot's copy had waited for a hung disk, and then replaced the server's own file.
+The scrub marked only the old stream, so the server lagged for good. The writer now forgets an own file whose stream has changed, and that seed passes.
+
 ## Repair
 
 The policy is a function of the present silence and the configuration: move a server if a group has a lost member, and needs the server more than its source will. Each move lowers the

@@ -34,9 +34,10 @@ const wire::StateId* CheckpointWriter::ChooseTarget(const wire::DesiredState& de
              : nullptr;
 }
 
-void CheckpointWriter::AddOwnFile(Version version, uint64_t stream_id) {
+void CheckpointWriter::AddOwnFile(const wire::StateId& state, uint64_t stream_id) {
+  const Version version(state.version());
   own_checkpoint_version_ = version;
-  const OwnFile file{stream_id, environment_.GetTime()};
+  const OwnFile file{stream_id, environment_.GetTime(), state};
   OwnFile& entry = own_files_.try_emplace(version, file).first->second;
   if (entry.stream_id != stream_id) entry = file;
 }
@@ -47,6 +48,13 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
   const CheckpointRetention retention(desired_state.retention());
   std::erase_if(sent_versions_, [&](Version version) { return !retention.Contains(version); });
   std::erase_if(own_files_, [&](const auto& entry) { return !retention.Contains(entry.first); });
+  // A copy that was waiting for a hung disk can replace an own file. No scrub here covers it.
+  std::erase_if(own_files_, [this](const auto& entry) {
+    const OwnFile& file = entry.second;
+    const PartitionId partition = environment_.topology().GetPartition(environment_.self());
+    return !store_.has_disk_error() && !store_.HasPendingWrite(partition, entry.first) &&
+           store_.FindStreamId(partition, file.state).value_or(file.stream_id) != file.stream_id;
+  });
   const wire::StateId* chosen_target = ChooseTarget(desired_state);
   if (chosen_target == nullptr || runtime::IsInitialState(*chosen_target)) return;
   const wire::StateId& target = *chosen_target;
@@ -70,7 +78,7 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
   // Only a write can show that a disk works again, and an idle cluster names no new state.
   if (HasOwnCheckpoint(request) && !desired_state.storage().remote_replica_lacks_checkpoint() &&
       !store_.has_disk_error()) {
-    return AddOwnFile(request.state->version(),
+    return AddOwnFile(request.state->id,
                       *store_.FindStreamId(environment_.topology().GetPartition(self), target));
   }
   request_ = std::move(request);
@@ -244,7 +252,7 @@ void CheckpointWriter::EndStream() {
     sent_versions_.insert(stream_->request.state->version());
   }
   if (!stream_->request.checkpoint_replicas.empty()) {
-    AddOwnFile(stream_->request.state->version(), stream_->id);
+    AddOwnFile(stream_->request.state->id, stream_->id);
   }
   last_file_ = LastFile();
   if (stream_->parent) {

@@ -24,6 +24,7 @@ class CheckpointWriter {
   struct OwnFile {
     uint64_t stream_id = 0;
     TimePoint time;  // The replica had been read into the file, or loaded from it, by then.
+    wire::StateId state;
   };
 
   // The arguments must outlive this object.
@@ -83,7 +84,7 @@ class CheckpointWriter {
   // The oldest of the recent snapshots that a replay has passed and that is still to be written, or
   // else the checkpoint target. Returns nullptr if there is neither.
   const wire::StateId* ChooseTarget(const wire::DesiredState& desired_state) const;
-  void AddOwnFile(Version version, uint64_t stream_id);
+  void AddOwnFile(const wire::StateId& state, uint64_t stream_id);
   // Whether the last stream has reached all of `checkpoint_replicas`, and the local store still
   // holds its file.
   bool IsLastFileStoredOn(const std::vector<NodeId>& checkpoint_replicas) const;
