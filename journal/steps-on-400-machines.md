@@ -79,3 +79,7 @@ One machine has no steal time, no tunnel and no groups of ten, so it cannot answ
 2. Do [more trainers](large-steps.md) shorten a step at 4x, and do scores pay for having fewer scorers?
 3. Do [fewer wakeups](wakeup-delays.md) bring 1x under gate 1? Are one-core machines a better place for client connections than three-core ones?
 4. Does hedging in the client hide a gateway whose host steals its time?
+
+## The question for the fourth run
+
+The third run was far worse than the second, on hosts that were also far worse. Only both builds on the same machines can tell a regression from the hosts: is 5fb1c0bc slower than 30bd0680?
