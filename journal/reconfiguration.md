@@ -71,7 +71,7 @@ A controller that was cut off sees every server as lost, and they return one by 
 The first growth starved the controllers of CPU time, so the supervisor now starts one server for every two cores at a time. 120 servers alone are too many for 4 cores.
 
 On 16 cores, which other work also loaded, 40 to 120 took 22 s with 19 late scores of 8,601, and 120 to 40 took 3.1 s with 27 of 8,776. The latter fails gate 1, with 1.09% in its worst window.
-Two shrinks from 60 to 20 on 4 cores had no late score, and a p99 of 21 to 40 ms in the three seconds of the change, against 7 to 14 ms. The suspects are the unpaced checkpoint and scrub
+A second run failed it both ways, with 2.08% and 1.58%, and again refused nothing. Two shrinks from 60 to 20 on 4 cores had no late score, and a p99 of 21 to 40 ms in the three seconds of the change, against 7 to 14 ms. The suspects are the unpaced checkpoint and scrub
 that a drain starts, and the exits of the processes. Neither was isolated.
 
 A change of the trainer count can give about half of the routers' duties to other servers, since their order follows their rank. That opens many links at once, which has stalled real clusters before, so it was
