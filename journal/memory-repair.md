@@ -16,7 +16,7 @@ Scores were refused meanwhile. Yet passes verify each line that they read, so an
 | Recompute suspect steps on surplus replicas | Not built. It remains the way to keep scoring after an error that the checksums miss. |
 
 The replica closes during the repair, so the coordinator needs no new rule. Until the verdict, the server reports its old `scrubbed_state_version`, which holds back the fallback, exports and rollbacks.
-Its peers keep the replica's version under the lease of a state transfer.
+Its peers keep the replica's version under the lease of a state transfer, if they still hold that version when the first request arrives.
 
 ## Results
 
@@ -33,8 +33,22 @@ The repair reads the partition twice, with all threads. The simulations compare 
 ## Limits
 
 - A group of one server, over 4,096 damaged lines, two errors in one 256 KiB block of the indices, or peers that send nothing for 3 s: the replica is discarded, as before.
+- A server that is about 3 s behind its peers: see below.
 - The repaired server's next checkpoint file has the whole partition, since the error may have interrupted a file.
 
 ## What went wrong
 
 A test expected the fallback to wait for any repair, and failed. That server had not been chosen to train, so it rightly held nothing back. The test now finds a trainer.
+
+## Open: a paused server cannot repair
+
+The design assumed that a corrupt server is current. Peers keep an old state only for `state_retention_duration`, 3 s, and the lease starts with the first request for lines, after the search for them.
+A server that was paused for that long asks for a version that no peer holds. It logs `no peer has sent the lines of version N` and discards its replica. If it had trained, all servers replay the log.
+With 200,000 neurons on four replicas, a 3 s pause and one flipped bit got scores refused in two of three trials, for 11 s and 22 s. No score was wrong. Without the pause, the repair took 0.2 s.
+
+**Test.** `KnownIssueTest.MemoryErrorOnAPausedTrainerCausesAReplay` pauses a trainer for 5 s, and expects the replay and refused scores. All 20 seeds that were tried show both. With a pause of 1 s, the repair succeeds and no score is refused.
+The first version of the test showed the replay but no refused score, since its log was only a few seconds long. It now trains for 30 s without a checkpoint.
+
+**Likely fix, not built.** Repair at a version that the peers hold: apply the missing deltas from a peer's delta log to the intact lines, fetch the damaged lines at the resulting version, and compare all ranges with that version's digests.
+Each delta's hash of the overwritten cells must still be checked, or a delta could erase the evidence of an error that the checksums miss. That hash also covers cells in damaged lines, whose old values are lost, so those need separate handling.
+A longer retention only moves the limit, and costs undo memory on every server. Requesting the lease before the search would help large partitions, where the search itself may take seconds (not measured), but not after a pause.

@@ -84,6 +84,29 @@ TEST(SlowRepairTest, PeersKeepTheStateAndTheFallbackWaits) {
               MakeSmallDenseModel);
 }
 
+// A repair needs the lines of the server's own version, which its peers drop during the pause.
+// This test expects that known issue, and fails once the error causes no replay or refused score.
+TEST(KnownIssueTest, MemoryErrorOnAPausedTrainerCausesAReplay) {
+  const auto scenario = [](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    run.scheduler.RunFor(30s);  // Lengthens the replay, so that waiting scores time out.
+    const NodeId server = FindTrainer(run);
+    const Duration pause_duration = run.cluster.tuning().storage.state_retention_duration + 2s;
+    run.cluster.Pause(server, pause_duration);
+    kErrors[0](GetStore(run.cluster, server));
+    run.scheduler.RunFor(pause_duration);
+    EXPECT_EQ(run.clients.TakeCounters().refused_score_count, 0);
+    run.scheduler.RunFor(10s);
+    EXPECT_EQ(log.CountLines(kRepairMessage), 0);
+    EXPECT_EQ(log.CountLines("no peer has sent the lines"), 1);
+    EXPECT_GT(log.CountLines(kSuspicionMessage), 0);
+    EXPECT_GT(log.CountLines(kRecoveryMessage), 0);
+    EXPECT_GT(run.clients.counters().refused_score_count, 0);
+    run.ExpectHealth();
+  };
+  RunScenario({.partition_count = 1, .checkpoint_interval = 60s}, scenario, 1, MakeSmallDenseModel);
+}
+
 // The parameter is whether the lines arrive with a wrong value, instead of not at all.
 class FailedRepairTest : public testing::TestWithParam<bool> {};
 
