@@ -60,7 +60,8 @@ std::string DescribeWidespreadSilence(const Topology& topology, const runtime::S
   size_t server_count = 0;
   size_t silent_count = 0;
   for (const NodeId server : topology.servers()) {
-    if (!topology.IsActive(server)) continue;
+    // A donor still counts, or its move could make its zone look silent and so cancel itself.
+    if (!topology.IsActive(server) && topology.GetState(server) != NodeState::kMoving) continue;
     Zone& zone = zones[topology.GetMember(server).zone];
     ++zone.server_count;
     ++server_count;

@@ -108,6 +108,23 @@ TEST(RepairPolicyTest, SilenceOfAZoneOrOfOverAQuarterIsWidespread) {
   EXPECT_EQ(describe_silence(topology, {0, 1}), "all 2 servers of zone zone-0 are silent");
 }
 
+TEST(RepairPolicyTest, ZoneOfARunningDonorIsNotSilent) {
+  Topology topology = MakeTopology({3, 3, 3});
+  ServerSet silent;
+  std::vector<NodeId> zone_servers;
+  for (const NodeId server : topology.servers()) {
+    if (topology.GetMember(server).zone == "zone-0") zone_servers.push_back(server);
+  }
+  ASSERT_EQ(zone_servers.size(), 3);
+  silent.Insert(zone_servers[0]);
+  silent.Insert(zone_servers[1]);
+  topology.members[zone_servers[2].value()].state = NodeState::kMoving;
+  topology.SetMembers(topology.members);
+  EXPECT_EQ(DescribeWidespreadSilence(topology, silent), "");
+  silent.Insert(zone_servers[2]);
+  EXPECT_EQ(DescribeWidespreadSilence(topology, silent), "all 3 servers of zone zone-0 are silent");
+}
+
 TEST(RepairPolicyTest, MovesEndAndTakeNoGroupBelowItsRecipient) {
   size_t total_move_count = 0;
   for (uint64_t seed = 1; seed <= 300; ++seed) {
