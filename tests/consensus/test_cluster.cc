@@ -24,6 +24,18 @@ Value GetOrAbort(StatusOr<Value> result) {
   return *std::move(result);
 }
 
+// The controllers share this process, so a child that one has forked for its etcd member keeps the
+// listening socket of a stopped one open until the child's exec.
+std::unique_ptr<transport::EventLoop> CreateEventLoop(const transport::EventLoopOptions& options) {
+  StatusOr<std::unique_ptr<transport::EventLoop>> loop;
+  const auto is_address_free = [&] {
+    loop = transport::EventLoop::Create(options);
+    return !absl::IsUnavailable(loop.status());
+  };
+  EXPECT_TRUE(WaitUntil(is_address_free, 10s));
+  return GetOrAbort(std::move(loop));
+}
+
 transport::TlsFiles WriteTlsFiles(const fs::path& directory, const transport::Credential& authority,
                                   const std::string& name, const std::vector<std::string>& hosts) {
   const transport::Credential credential =
@@ -54,10 +66,9 @@ transport::TlsFiles CreateTlsFiles(const fs::path& directory, const std::string&
 
 class TestCluster::Controller : private runtime::Node {
  public:
-  Controller(transport::EventLoopOptions loop_options, EtcdOptions options,
+  Controller(const transport::EventLoopOptions& loop_options, EtcdOptions options,
              std::atomic<bool>* cut_senders)
-      : cut_senders_(cut_senders),
-        loop_(GetOrAbort(transport::EventLoop::Create(std::move(loop_options)))) {
+      : cut_senders_(cut_senders), loop_(CreateEventLoop(loop_options)) {
     thread_ = std::thread([this, options = std::move(options)] {
       consensus_ = GetOrAbort(EtcdConsensus::Create(*loop_, options));
       EXPECT_TRUE(loop_->Run(*this).ok());
