@@ -43,7 +43,16 @@ the first run badly, so: do these remove the wait for forward replies on real ho
 
 ## Second run
 
-[docs/performance.md](../docs/performance.md#400-servers) has the table. These hosts were better: 12 to 35 servers lost over 10% of their time, and the median gateway 9% to 19% of a core.
+| Commit | Load | Seconds | Score p50 / p99, ms | Worst window's misses | Training rows a second | Acknowledgement p99 | Longest version gap | Failed gates |
+|---|---|---|---|---|---|---|---|---|
+| 1fa192af | 1x, with both pauses | 45 | 19 / 49 | 1.2% | 40,000 | 0.8 s | 0.52 s | 1 |
+| | 2x | 30 | 22 / 63 | 3.8% | 81,000 | 0.8 s | 0.53 s | 1 |
+| | 400 scores and 160,000 rows a second | 15 | 17 / 123 | 8.0% | 96,000 | 10.2 s | 0.67 s | 1, 2 |
+| | 4x | 20 | 25 / 70 | 4.3% | 160,000 | 1.6 s | 0.55 s | 1 |
+| e6a0ecc | 1x, with both pauses | 45 | 21 / 52 | 1.8% | 42,000 | 2.3 s | 0.96 s | 1, 2 |
+| | 2x | 30 | 21 / 49 | 1.4% | 81,000 | 2.4 s | 0.77 s | 1, 2 |
+
+These hosts were better: 12 to 35 servers lost over 10% of their time, and the median gateway 9% to 19% of a core.
 So the two runs do not show what the changes between them gained. Each load ran once, 1fa192af first and then e6a0ecc, and not alternately.
 
 | ms for each prepared attempt | 2x | 4x |
@@ -80,6 +89,37 @@ One machine has no steal time, no tunnel and no groups of ten, so it cannot answ
 3. Do [fewer wakeups](wakeup-delays.md) bring 1x under gate 1? Are one-core machines a better place for client connections than three-core ones?
 4. Does hedging in the client hide a gateway whose host steals its time?
 
+## Third run
+
+5fb1c0bc, on the worst hosts so far: 106 to 142 servers lost over 10% of their time, and the median three-core gateway 31% to 74% of a core. Each row is one run, in this order.
+The first row's backlog reached into the second. `verify` was not run, since some batches had no outcome. A last run at 240,000 rows a second had not ended when we fetched the results.
+
+| Load | Clients connect to | Score p50 / p99, ms | Worst window's misses | Rows trained a second |
+|---|---|---|---|---|
+| 400 scores and 160,000 rows | 16 three-core gateways | 22 / 72 | 5.8% | 74,000 |
+| 1x, with both pauses | The same | 36 / 135 | 30% | 42,000 |
+| 1x | 19 one-core gateways | 37 / 139 | 23% | 40,000 |
+| 1x, with hedging clients | Three-core | 30 / 76 | 8.5% | 41,000 |
+| 2x | Three-core | 68 / 705 | 75% | 39,000 |
+| 2x | One-core | 84 / 573 | 83% | 35,000 |
+| 4x | Three-core | 29% refused | 80% | 26,000 |
+| 4x, with hedging clients | Three-core | 31% refused | 75% | 34,000 |
+
+- One-core gateways were no better for the clients. They also answered 194 and 364 scores with 503, where the three-core ones gave none.
+- Hedging clients helped at 1x, but the run that we compare with had the pauses and the backlog. Only 8% of the hedges were answered first.
+- A gateway's steal time follows its own load, and moves between gateways from run to run. Several had 3% in one run and over 60% in another.
+
 ## The question for the fourth run
 
 The third run was far worse than the second, on hosts that were also far worse. Only both builds on the same machines can tell a regression from the hosts: is 5fb1c0bc slower than 30bd0680?
+
+## Fourth run
+
+Both builds ran at once, as two clusters on the same 437 machines, and took the load in turn. [docs/performance.md](../docs/performance.md#400-servers) has the table.
+
+- **The hosts explain the third run.** With 28 to 46 slow servers, 5fb1c0bc was again near the second run.
+- **Scores gained nothing.** The simulator had predicted a fifth to a half fewer misses from HTTP on the event loop. The p50 rose by 2 ms in each pair at 1x, and by 5 ms at 2x, where more scores were late.
+  Fewer scorers in each group and the event loop are both suspects; the run cannot separate them. We kept both, since 1x is a tie and 2x ran once. A cluster with `threads = 4` on its gateways would separate them.
+- **Acknowledgements were faster:** the p50 fell by 8% to 20% at 1x and by 22% at 2x.
+- **Training alone still does not hold 160,000,** although the second run held it beside 100,000 scores. The view changed 4 times instead of 15, and no attempt was discarded, so we were wrong to blame the evictions for the rate.
+  The passes took 500 ms for 55,000 rows, and waited 186 ms for single forward replies, against 120 ms with 30bd0680.
