@@ -31,6 +31,7 @@ wire::Configuration MakeConfiguration(uint64_t number) {
 class NumberingNode : public TestNode {
  public:
   using TestNode::TestNode;
+  ~NumberingNode() override { Stop(); }
 
   void HandleMessage(NodeId sender, wire::Envelope& message) override {
     message.set_bootstrap_protocol(std::to_string(loop().topology().configuration_number));

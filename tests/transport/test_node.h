@@ -65,6 +65,11 @@ class TestNode : public runtime::Node {
   void Start() {
     thread_ = std::jthread([this] { NEUROCUT_CHECK(loop_->Run(*this).ok()); });
   }
+  // A subclass that overrides a handler must call this in its destructor.
+  void Stop() {
+    loop_->Stop();
+    if (thread_.joinable()) thread_.join();
+  }
   void SetPeerAddress(const Address& address) {
     loop_->UpdateAddresses({address, address, address});
   }
