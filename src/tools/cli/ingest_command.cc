@@ -53,7 +53,8 @@ StatusOr<ingest::IngestOptions> ConvertArguments(const IngestArguments& argument
     RETURN_IF_ERROR(ingest::AddSkippedOffsets(text, options));
   }
   if (options.has_label_join()) {
-    ASSIGN_OR_RETURN(options.label_delay_seconds, ingest::ParseDelaySeconds(arguments.label_delay));
+    ASSIGN_OR_RETURN(options.label_delay_seconds,
+                     ParseDurationSeconds("--label-delay", arguments.label_delay));
     options.default_label = arguments.default_label == 1;
   }
   if (arguments.start_time) {

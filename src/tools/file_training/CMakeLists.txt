@@ -1,1 +1,1 @@
-neurocut_add_library(file_training neurocut_tables)
+neurocut_add_library(file_training neurocut_quality neurocut_tables)

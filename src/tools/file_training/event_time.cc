@@ -17,6 +17,9 @@ constexpr int64_t kMaxClockSkewSeconds = 300;
 // A local time can be this far ahead of UTC.
 constexpr int64_t kMaxUtcOffsetSeconds = int64_t{14} * 3600;
 
+constexpr auto kDurationUnits = std::to_array<std::pair<std::string_view, int64_t>>(
+    {{"d", 86'400}, {"h", 3600}, {"m", 60}, {"s", 1}});
+
 struct IsoFormat {
   const char* pattern;
   int64_t resolution_seconds;
@@ -86,6 +89,23 @@ StatusOr<EventTime> ParsePastEventTime(std::string_view text, int64_t now) {
   return MakeError(StatusCode::kInvalidArgument,
                    "the time {} is in the future, and would block every file until then",
                    api::QuoteExcerpt(text));
+}
+
+StatusOr<int64_t> ParseDurationSeconds(std::string_view option_name, std::string_view text) {
+  uint32_t count = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+  for (const auto& [unit, seconds] : kDurationUnits) {
+    if (error == std::errc() && std::string_view(end, text.end()) == unit) return count * seconds;
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} must be an integer with s, m, h or d, such as 7d, but is {}", option_name,
+                   api::QuoteExcerpt(text));
+}
+
+std::string FormatDurationSeconds(int64_t seconds) {
+  const auto [unit, unit_seconds] = *std::ranges::find_if(
+      kDurationUnits, [&](const auto& candidate) { return seconds % candidate.second == 0; });
+  return fmt::format("{}{}", seconds / unit_seconds, unit);
 }
 
 std::string FormatEventTime(int64_t time) {

@@ -26,6 +26,12 @@ StatusOr<EventTime> ParseEventTime(std::string_view text);
 // Also fails for a time after `now`, which would keep later files from being provably new.
 StatusOr<EventTime> ParsePastEventTime(std::string_view text, int64_t now);
 
+// Parses the value of the option `option_name`, such as 90s, 15m, 12h or 7d.
+StatusOr<int64_t> ParseDurationSeconds(std::string_view option_name, std::string_view text);
+
+// In the largest unit that divides `seconds`, as ParseDurationSeconds accepts it.
+std::string FormatDurationSeconds(int64_t seconds);
+
 // In UTC, in a form that ParseEventTime accepts.
 std::string FormatEventTime(int64_t time);
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <vector>
 
+#include "tools/quality/ranking.h"
+
 namespace neurocut::tools {
 
 double ComputeLogLoss(Prediction prediction) {
@@ -19,23 +21,13 @@ std::optional<double> ComputeMeanLogLoss(std::span<const Prediction> predictions
 }
 
 std::optional<double> ComputeAuc(std::span<const Prediction> predictions) {
-  std::vector<Prediction> sorted(predictions.begin(), predictions.end());
-  std::ranges::sort(sorted, {}, &Prediction::logit);
-  double positive_count = 0;
-  double negative_count = 0;
-  double ordered_pair_count = 0;
-  for (auto tie = sorted.begin(); tie != sorted.end();) {
-    const auto tie_end = std::find_if(tie + 1, sorted.end(),
-                                      [&](Prediction next) { return next.logit != tie->logit; });
-    const double tied_positive_count = std::ranges::count_if(tie, tie_end, &Prediction::label);
-    const double tied_negative_count = (tie_end - tie) - tied_positive_count;
-    ordered_pair_count += tied_positive_count * (negative_count + tied_negative_count / 2);
-    positive_count += tied_positive_count;
-    negative_count += tied_negative_count;
-    tie = tie_end;
-  }
-  if (positive_count == 0 || negative_count == 0) return std::nullopt;
-  return ordered_pair_count / (positive_count * negative_count);
+  std::vector<ScoredRow> rows;
+  rows.reserve(predictions.size());
+  // Only the order matters, so the logits can stand for the scores.
+  for (const auto [logit, label] : predictions) rows.push_back({.score = logit, .label = label});
+  const std::optional<Ranking> ranking = Ranking::Create(GroupEqualScores(std::move(rows)));
+  if (!ranking) return std::nullopt;
+  return ranking->ComputeAuc();
 }
 
 }  // namespace neurocut::tools

@@ -10,26 +10,20 @@
 #include "tools/ingest/dead_letter_writer.h"
 #include "tools/ingest/stream_record.h"
 #include "tools/ingest/transaction_cursor.h"
+#include "tools/quality/score_history.h"
 
 namespace neurocut::tools::ingest {
 
 // The wait before a failed action is repeated.
 inline constexpr Duration kRetryDelay = 500ms;
-// Upper bounds of the histogram of served scores.
-inline constexpr auto kScoreBounds =
-    std::to_array({0.001, 0.003, 0.01, 0.03, 0.1, 0.2, 0.3, 0.5, 0.7, 0.9, 1.0});
-
-struct ServedScoreCounts {
-  std::array<uint64_t, kScoreBounds.size()> row_counts{};
-  double score_sum = 0;
-  double log_loss_sum = 0;
-};
 
 // Since the start of this process. A transaction counts once its batch is acknowledged.
 struct IngestCounts {
-  std::array<uint64_t, 2> learned_rows{};          // By label.
-  std::array<ServedScoreCounts, 2> served_scores;  // By label.
-  uint64_t joined_rows = 0;                        // Learned with a label of the labels topic.
+  std::array<uint64_t, 2> learned_rows{};  // By label.
+  // By label. Each row has the weight 1, as a Prometheus histogram requires.
+  std::array<ScoreTotals, 2> served_totals;
+  ScoreHistory served_scores;
+  uint64_t joined_rows = 0;  // Learned with a label of the labels topic.
   uint64_t dead_letters = 0;
   uint64_t empty_messages = 0;
   uint64_t skipped_offsets = 0;

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
 #include "api/http/json_text.h"
 #include "tools/tables/label_parser.h"
@@ -83,19 +82,6 @@ Status AddSkippedOffsets(const std::string& text, IngestOptions& options) {
   }
   options.skipped_offsets.emplace(TopicPartition{parts[0], index}, OffsetRange{first, last + 1});
   return OkStatus();
-}
-
-StatusOr<int64_t> ParseDelaySeconds(std::string_view text) {
-  uint32_t count = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
-  for (const auto& [unit, seconds] : {std::pair("s", 1), {"m", 60}, {"h", 3600}, {"d", 86'400}}) {
-    if (error == std::errc() && std::string_view(end, text.end()) == unit) {
-      return int64_t{count} * seconds;
-    }
-  }
-  return MakeError(kInvalid,
-                   "--label-delay must be an integer with s, m, h or d, such as 7d, but is {}",
-                   api::QuoteExcerpt(text));
 }
 
 Status CompleteOptions(IngestOptions& options) {

@@ -69,7 +69,6 @@ struct IngestOptions {
 // Each parses the value of one option.
 Status AddKafkaProperty(std::string_view text, KafkaProperties& properties);
 Status AddSkippedOffsets(const std::string& text, IngestOptions& options);
-StatusOr<int64_t> ParseDelaySeconds(std::string_view text);
 
 // Checks the options that depend on each other, and sets a default stream_name.
 Status CompleteOptions(IngestOptions& options);

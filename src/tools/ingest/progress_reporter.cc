@@ -39,15 +39,30 @@ void AddScoreFamilies(const IngestCounts& counts, api::Families& families) {
   for (const int label : {0, 1}) {
     api::AddSeries(scores, 0, {{"label", std::to_string(label)}});
     prometheus::ClientMetric::Histogram& histogram = scores.metric.back().histogram;
-    histogram.sample_sum = counts.served_scores[label].score_sum;
+    histogram.sample_sum = counts.served_totals[label].SumBins().score_sum;
     for (size_t index = 0; index < kScoreBounds.size(); ++index) {
-      histogram.sample_count += counts.served_scores[label].row_counts[index];
+      histogram.sample_count += counts.served_totals[label].bins[index].row_count;
       histogram.bucket.push_back({histogram.sample_count, kScoreBounds[index]});
     }
   }
   api::AddValue("ingest_served_log_loss_total", "The sum of the log loss of those scores.",
-                counts.served_scores[0].log_loss_sum + counts.served_scores[1].log_loss_sum,
+                counts.served_totals[0].SumBins().log_loss_sum +
+                    counts.served_totals[1].SumBins().log_loss_sum,
                 families);
+}
+
+void AddQualityFamily(const ScoreHistory& scores, api::Families& families) {
+  auto& family = api::AddFamily("ingest_served_quality",
+                                "The measures of `neurocut evaluate` for those scores.", families);
+  for (const auto& [window, measures] :
+       {std::pair("all", scores.all_rows().Measure(kDefaultFalsePositiveRate)),
+        {"24h", scores.SumRecentRows().Measure(kDefaultFalsePositiveRate)}}) {
+    for (const MeasureName& name : kMeasureNames) {
+      const std::optional<double> value = measures.*name.member;
+      if (!value) continue;
+      api::AddSeries(family, *value, {{"measure", std::string(name.key)}, {"window", window}});
+    }
+  }
 }
 
 void AddPartitionFamilies(const PartitionFeeds& feeds, const LabelJoin* join,
@@ -95,7 +110,10 @@ void ProgressReporter::ReportProgress(const PartitionFeeds& feeds, const LabelJo
   if (server_) {
     api::Families families;
     AddCountFamilies(context_.counts, families);
-    if (!context_.options.score_field.empty()) AddScoreFamilies(context_.counts, families);
+    if (!context_.options.score_field.empty()) {
+      AddScoreFamilies(context_.counts, families);
+      AddQualityFamily(context_.counts.served_scores, families);
+    }
     AddPartitionFamilies(feeds, join, families);
     server_->SetText(prometheus::TextSerializer().Serialize(families));
   }

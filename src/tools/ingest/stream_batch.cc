@@ -1,7 +1,7 @@
 #include "tools/ingest/stream_batch.h"
 
 #include <algorithm>
-#include <cmath>
+#include <ctime>
 
 namespace neurocut::tools::ingest {
 
@@ -42,13 +42,11 @@ void StreamBatch::AddToCounts(IngestCounts& counts) const {
     ++counts.learned_rows[transaction.label];
     counts.joined_rows += transaction.has_joined_label ? 1 : 0;
     if (!transaction.served_score) continue;
-    constexpr double kMinProbability = 1e-7;
     const double score = *transaction.served_score;
-    ServedScoreCounts& served = counts.served_scores[transaction.label];
-    ++served.row_counts[std::ranges::lower_bound(kScoreBounds, score) - kScoreBounds.begin()];
-    served.score_sum += score;
-    served.log_loss_sum -=
-        std::log(std::max(transaction.label ? score : 1 - score, kMinProbability));
+    counts.served_totals[transaction.label].AddRow(score, transaction.label, /*weight=*/1);
+    // One time in the future would otherwise keep all later rows out of the recent window.
+    const int64_t time = std::min<int64_t>(transaction.time, std::time(nullptr));
+    counts.served_scores.AddRow(time, score, transaction.label, /*weight=*/1);
   }
 }
 

@@ -72,6 +72,21 @@ def test_stalled_labels_partition_stops_training(join):
     assert metrics['served_score_bucket{label="1",le="0.3"}'] == fraud_count
     log_loss = -fraud_count * math.log(0.25) - (100 - fraud_count) * math.log(0.75)
     assert metrics["served_log_loss_total"] == pytest.approx(log_loss)
+    rate = fraud_count / 100
+    expected_measures = {
+        "log_loss": log_loss / 100,
+        "auc": 0.5,
+        "average_precision": rate,
+        "recall": 0,
+        "mean_score": 0.25,
+        "positive_rate": rate,
+        "calibration_error": abs(0.25 - rate),
+    }
+    assert {name: value for name, value in metrics.items() if "quality" in name} == {
+        f'served_quality{{measure="{measure}",window="{window}"}}': pytest.approx(value)
+        for measure, value in expected_measures.items()
+        for window in ("all", "24h")
+    }
 
     # An added partition has labels that the others know nothing of.
     labels.append(Partition())

@@ -1,0 +1,1 @@
+neurocut_add_test(quality neurocut_quality)
