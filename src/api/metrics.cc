@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "api/cluster_metrics.h"
 #include "api/http/error_codes.h"
@@ -45,6 +46,9 @@ struct GatewayMetrics::State {
     prometheus::Counter& score_count;
     // "input", those of runtime::kScorePartNames, and "reply".
     std::vector<prometheus::Counter*> part_seconds;
+    prometheus::Counter* local_score_count = nullptr;
+    // In the order of runtime::HopDurations::replies.
+    std::vector<prometheus::Counter*> reply_seconds;
   };
 
   prometheus::Family<prometheus::Counter>& AddCounters(const char* name, const char* help) {
@@ -97,6 +101,10 @@ GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
                                      "A sample of the successful scores, by latency.");
   auto& parts = state_->AddCounters("neurocut_traced_score_seconds_total",
                                     "The latency of those scores, in parts that do not overlap.");
+  auto& local_counts = state_->AddCounters("neurocut_traced_local_scores_total",
+                                           "The traced scores that no peer gateway computed.");
+  auto& replies = state_->AddCounters("neurocut_traced_reply_seconds_total",
+                                      "Their time until half, 90% and all replies of each stage.");
   for (const LatencyBand& band : kLatencyBands) {
     State::BandMetrics& metrics = state_->bands.emplace_back(counts.Add({{"latency", band.name}}));
     const auto add_part = [&](const char* name) {
@@ -105,6 +113,17 @@ GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
     add_part("input");
     std::ranges::for_each(runtime::kScorePartNames, add_part);
     add_part("reply");
+    metrics.local_score_count = &local_counts.Add({{"latency", band.name}});
+    for (size_t stage = 0; stage < runtime::kTracedStageCount; ++stage) {
+      for (const runtime::Quantile& quantile : runtime::kQuantiles) {
+        for (const char* part : runtime::kReplyPartNames) {
+          metrics.reply_seconds.push_back(&replies.Add({{"latency", band.name},
+                                                        {"stage", std::to_string(stage)},
+                                                        {"share", quantile.name},
+                                                        {"part", part}}));
+        }
+      }
+    }
   }
 }
 
@@ -151,6 +170,12 @@ void GatewayMetrics::RecordScoreStages(TimePoint receive_time, TimePoint parse_e
     band.part_seconds[index++]->Increment(ToSeconds(duration));
   }
   band.part_seconds.back()->Increment(ToSeconds(durations.back()));
+  if (times.is_forwarded) return;
+  band.local_score_count->Increment();
+  auto counter = band.reply_seconds.begin();
+  for (const runtime::ReplyParts& parts : std::views::join(times.hops.replies)) {
+    for (const uint32_t microseconds : parts) (*counter++)->Increment(microseconds / 1e6);
+  }
 }
 
 std::vector<LatencyBucket> GatewayMetrics::GetScoreLatencies() const {

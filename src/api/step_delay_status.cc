@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "runtime/quantiles.h"
+
 namespace neurocut::api {
 namespace {
 
@@ -14,6 +16,35 @@ std::string GetPhaseName(int phase) {
 std::string GetCauseName(int kind) { return absl::AsciiStrToLower(wire::Wait::Kind_Name(kind)); }
 
 double ConvertToSeconds(uint64_t microseconds) { return static_cast<double>(microseconds) / 1e6; }
+
+void AppendCompletionMetrics(const wire::StepDelayReport& report, Families& families) {
+  if (report.completions().empty()) return;
+  const auto make_labels = [](const wire::CompletionSums& sums) -> Labels {
+    return {{"event", absl::AsciiStrToLower(wire::CompletionSums::Event_Name(sums.event()))},
+            {"stage", std::to_string(sums.stage())}};
+  };
+  auto& counts = AddFamily("step_completions_total", "Samples of each event of a step.", families);
+  for (const wire::CompletionSums& sums : report.completions()) {
+    AddSeries(counts, sums.sample_count(), make_labels(sums));
+  }
+  auto& participants = AddFamily("step_completion_participants_total",
+                                 "Passes, servers or groups in those samples.", families);
+  for (const wire::CompletionSums& sums : report.completions()) {
+    if (sums.participant_count() != 0) {
+      AddSeries(participants, sums.participant_count(), make_labels(sums));
+    }
+  }
+  auto& times = AddFamily("step_completion_seconds_total",
+                          "Time until half, 90% and all of them had reached the event.", families);
+  for (const wire::CompletionSums& sums : report.completions()) {
+    if (sums.seconds_size() != std::ssize(runtime::kQuantiles)) continue;
+    for (int index = 0; const runtime::Quantile& quantile : runtime::kQuantiles) {
+      Labels labels = make_labels(sums);
+      labels.push_back({"share", quantile.name});
+      AddSeries(times, sums.seconds(index++), std::move(labels));
+    }
+  }
+}
 
 }  // namespace
 
@@ -39,6 +70,7 @@ void AppendStepDelayMetrics(const wire::ClusterReport& report, const runtime::To
     AddSeries(nodes, node.delays().total_seconds(),
               {{"node", topology.GetName(NodeId(node.node()))}});
   }
+  AppendCompletionMetrics(delays, families);
 }
 
 Json DescribeSlowestAttempt(const wire::StepDelayReport& report,

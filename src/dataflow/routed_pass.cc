@@ -95,7 +95,8 @@ void RoutedPass::SendRequest(size_t call_index, NodeId server) {
   if (request.has_attempt()) request.set_version_age_ms((now - options_.last_commit_time) / 1ms);
   pass_.EncodeRequest(pass_.hop().partitions[call_index], *request.mutable_payload());
   if (request.is_backward()) AddBackwardFields(call_index, server);
-  calls_[call_index].is_sent = true;
+  Call& call = calls_[call_index];
+  if (!std::exchange(call.is_sent, true)) call.send_delay = now - hop_start_time_;
   environment.Send(server, request_);
   environment.FlushMessages();  // It travels while the next request is encoded.
   if (options_.is_retained && !request.is_backward()) {
@@ -129,8 +130,11 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
   }
   Call& call = calls_[*index];
   call.is_answered = true;
-  delays_.AddReply(router_.detector_.GetTime() - hop_start_time_, reply.residence_us() * 1us,
-                   reply.queue_us() * 1us);
+  const Duration reply_latency = router_.detector_.GetTime() - hop_start_time_;
+  delays_.AddReply(reply_latency, reply.residence_us() * 1us, reply.queue_us() * 1us);
+  hop_durations_.AddReply(hop.stage_index, calls_.size() - unanswered_count_ + 1, calls_.size(),
+                          call.send_delay, reply_latency, reply.residence_us() * 1us,
+                          reply.queue_us() * 1us);
   if (options_.waits != nullptr) RecordReply(call, server);
   if (call.hedged) {
     const std::vector<HedgedCall::Request>& requests = call.hedged->pending_requests();

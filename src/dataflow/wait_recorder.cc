@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/quantiles.h"
+
 namespace neurocut::dataflow {
 namespace {
 
@@ -28,6 +30,9 @@ void WaitRecorder::ObserveMessage(wire::Wait::Kind kind, NodeId sender, TimePoin
   if (wait.message_count++ != 0) wait.delay = running_time - wait.last_running_time;
   wait.last_sender = sender;
   wait.last_running_time = running_time;
+  if (kind == wire::Wait::FORWARD_REPLY || kind == wire::Wait::BACKWARD_REPLY) {
+    wait.reply_times.push_back(last_time_);
+  }
 }
 
 void WaitRecorder::FinishWait(wire::Wait::Kind kind, TimePoint now) {
@@ -39,6 +44,13 @@ void WaitRecorder::FinishWait(wire::Wait::Kind kind, TimePoint now) {
   wait.set_node(open_wait.last_sender.value());
   wait.set_delay_us(open_wait.delay / 1us);
   wait.set_end_us((last_time_ - start_time_) / 1us);
+  const std::vector<TimePoint>& times = open_wait.reply_times;
+  if (times.empty()) return;
+  const auto get_lead_us = [&](const runtime::Quantile& quantile) {
+    return (last_time_ - times[quantile.GetRank(times.size()) - 1]) / 1us;
+  };
+  wait.set_half_lead_us(get_lead_us(runtime::kQuantiles[0]));
+  wait.set_p90_lead_us(get_lead_us(runtime::kQuantiles[1]));
 }
 
 void WaitRecorder::FinishInitialWait(wire::Wait::Kind kind, NodeId sender, TimePoint now) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -37,6 +38,7 @@ class WaitRecorder {
     NodeId last_sender;
     Duration last_running_time{};  // Since start_time_, without stalls.
     Duration delay{};
+    std::vector<TimePoint> reply_times;
   };
 
   Duration max_wakeup_interval_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace neurocut::training {
 namespace {
@@ -13,6 +14,8 @@ using wire::Wait;
 constexpr uint64_t kMaxTraceMicroseconds = 24h / 1us;
 // A shorter delay is not worth the search for its cause.
 constexpr Duration kMinUpstreamDelay = 1ms;
+// Bounds the number of series in the metrics.
+constexpr uint32_t kMaxTracedStageCount = 16;
 
 Duration ToDuration(uint64_t microseconds) {
   return std::chrono::microseconds(std::min(microseconds, kMaxTraceMicroseconds));
@@ -54,6 +57,7 @@ AttemptTracer::~AttemptTracer() {
     trace_.set_phase_us(Trace::PASSES, (*prepare_start_time_ - start_time_) / 1us);
     trace_.set_phase_us(Trace::COMMIT, (now - *prepare_end_time_) / 1us);
     AddCriticalWait(MakeWait(Wait::STALL, environment_.self(), own_waits_.stall_duration()));
+    TraceCompletions(*prepare_start_time_ - start_time_, now - start_time_);
   } else {
     trace_.set_phase_us(Trace::DISCARDED, (now - start_time_) / 1us);
     trace_.clear_waits();
@@ -78,8 +82,8 @@ wire::WaitTrace AttemptTracer::RemoveInvalidWaits(wire::WaitTrace trace) const {
 void AttemptTracer::ObservePass(NodeId router, TimePoint dispatch_time,
                                 const wire::WaitTrace& trace) {
   ObserveTime();
-  pass_reports_.push_back(
-      {router, environment_.GetTime() - dispatch_time, RemoveInvalidWaits(trace)});
+  pass_reports_.push_back({router, environment_.GetTime() - dispatch_time,
+                           RemoveInvalidWaits(trace), dispatch_time - start_time_});
 }
 
 void AttemptTracer::ObservePrepareStart() {
@@ -126,6 +130,8 @@ void AttemptTracer::AddSample(const Wait& wait) {
 
 void AttemptTracer::AddCriticalWait(Wait wait) {
   wait.clear_end_us();
+  wait.clear_half_lead_us();
+  wait.clear_p90_lead_us();
   if (wait.delay_us() != 0) *trace_.add_waits() = std::move(wait);
 }
 
@@ -210,6 +216,46 @@ void AttemptTracer::TracePreparation() {
   trace_.set_phase_us(Trace::GRADIENTS, gradient_us);
   trace_.set_phase_us(Trace::DELTAS, delta_us - gradient_us);
   trace_.set_phase_us(Trace::PREPARATION, total_us - delta_us);
+}
+
+void AttemptTracer::TraceCompletions(Duration prepare_delay, Duration commit_delay) {
+  using Sums = wire::CompletionSums;
+  std::map<CompletionTable::Key, std::vector<Duration>> times;
+  for (const Report& report : pass_reports_) {
+    times[{Sums::PASS_REPORT, 0}].push_back(report.request_delay + report.round_trip);
+    uint32_t open_stage_count = 0;  // With a forward hop, but no backward one yet.
+    Duration hop_start{};
+    for (const Wait& wait : report.trace.waits()) {
+      const Duration end = ToDuration(wait.end_us());
+      const Duration duration = end - std::exchange(hop_start, end);
+      const auto add_hop = [&](Sums::Event event, Sums::Event reply_event, uint32_t stage) {
+        times[{event, stage}].push_back(report.request_delay + end);
+        delays_.completions().AddQuantiles({reply_event, stage},
+                                           {duration - ToDuration(wait.half_lead_us()),
+                                            duration - ToDuration(wait.p90_lead_us()), duration},
+                                           /*participant_count=*/0);
+      };
+      if (wait.kind() == Wait::ROWS) {
+        times[{Sums::ROWS, 0}].push_back(report.request_delay + end);
+      } else if (wait.kind() == Wait::FORWARD_REPLY && open_stage_count < kMaxTracedStageCount) {
+        add_hop(Sums::FORWARD, Sums::FORWARD_REPLY, open_stage_count++);
+      } else if (wait.kind() == Wait::BACKWARD_REPLY && open_stage_count != 0) {
+        add_hop(Sums::BACKWARD, Sums::BACKWARD_REPLY, --open_stage_count);
+      }
+    }
+  }
+  for (const wire::WaitTrace& trace : std::views::values(member_traces_)) {
+    for (const Wait& wait : trace.waits()) {
+      if (wait.kind() != Wait::GRADIENTS && wait.kind() != Wait::DELTA) continue;
+      times[{wait.kind() == Wait::DELTA ? Sums::DELTAS : Sums::GRADIENTS, 0}].push_back(
+          prepare_delay + ToDuration(wait.end_us()));
+    }
+  }
+  for (const Report& report : group_reports_) {
+    times[{Sums::PREPARATION, 0}].push_back(prepare_delay + report.round_trip);
+  }
+  times[{Sums::COMMIT, 0}] = {commit_delay};
+  for (auto& [key, key_times] : times) delays_.completions().AddTimes(key, std::move(key_times));
 }
 
 }  // namespace neurocut::training

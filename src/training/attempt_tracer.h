@@ -44,6 +44,7 @@ class AttemptTracer {
     NodeId sender;
     Duration round_trip{};
     wire::WaitTrace trace;
+    Duration request_delay{};  // From the attempt's start to the request.
   };
 
   wire::WaitTrace RemoveInvalidWaits(wire::WaitTrace trace) const;
@@ -57,6 +58,8 @@ class AttemptTracer {
   // `wait` without the part of its delay for which its sender had itself waited for others.
   wire::Wait SubtractUpstreamDelay(wire::Wait wait) const;
   void TracePreparation();
+  // The arguments count from the attempt's start. A server's times lack the transit of its request.
+  void TraceCompletions(Duration prepare_delay, Duration commit_delay);
 
   const runtime::Environment& environment_;
   StepDelays& delays_;

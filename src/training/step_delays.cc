@@ -54,6 +54,7 @@ void StepDelays::AddAttempt(wire::AttemptTrace trace, bool is_prepared, TimePoin
 
 void StepDelays::FillReport(TimePoint now, wire::ClusterReport& report) const {
   *report.mutable_step_delays() = totals_;
+  completions_.FillReport(*report.mutable_step_delays());
   const auto slowest = std::ranges::upper_bound(slowest_attempts_, now - kSlowestAttemptWindow, {},
                                                 &TimedTrace::end_time);
   if (slowest != slowest_attempts_.end()) {

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "runtime/node_table.h"
+#include "training/completion_table.h"
 #include "training/delay_history.h"
 #include "wire/status.pb.h"
 
@@ -19,6 +20,8 @@ class StepDelays {
   std::optional<Delay> GetTailDelay(NodeId node, TimePoint now) const {
     return nodes_[node].history.GetTailDelay(now);
   }
+
+  CompletionTable& completions() { return completions_; }
 
   // A `delay` that began before the node's last attempt ended continues its delay of that attempt:
   // one stall may first last until a hedge is answered, and then make the node lag.
@@ -44,6 +47,7 @@ class StepDelays {
 
   runtime::NodeTable<Node> nodes_;
   wire::StepDelayReport totals_;
+  CompletionTable completions_;
   // The recent attempts that no later one has exceeded, so the slowest is the first.
   std::vector<TimedTrace> slowest_attempts_;
 };

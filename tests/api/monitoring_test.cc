@@ -226,6 +226,28 @@ TEST(GatewayMetricsTest, ThePartsOfATracedScoreAddUpToItsLatency) {
   }
 }
 
+TEST(GatewayMetricsTest, RepliesOfATracedScoreAreSplitAtEachQuantile) {
+  runtime::ScoreStageTimes times;
+  for (int rank = 1; rank <= 10; ++rank) {
+    times.hops.AddReply(/*stage_index=*/1, rank, /*reply_count=*/10, /*send_delay=*/1s,
+                        /*latency=*/6s + rank * 1s, /*residence=*/5s, /*queue_delay=*/2s);
+  }
+  GatewayMetrics metrics;
+  metrics.RecordScoreStages({}, {}, times, TimePoint(16s));
+  const std::string text = metrics.Serialize({}, {}, TimePoint(16s), {});
+  const auto expect_seconds = [&](const char* share, const char* part, int seconds) {
+    EXPECT_THAT(text, HasSubstr(fmt::format(
+                          "{{latency=\"from_50ms\",part=\"{}\",share=\"{}\",stage=\"1\"}} {}\n",
+                          part, share, seconds)));
+  };
+  expect_seconds("half", "send", 1);
+  expect_seconds("half", "server_queue", 2);
+  expect_seconds("half", "server_compute", 3);
+  expect_seconds("half", "transit", 5);
+  expect_seconds("p90", "transit", 9);
+  expect_seconds("last", "transit", 10);
+}
+
 TEST_F(MonitoringTest, PageNeedsNoTokenAndExemptsNoOtherPath) {
   options.tokens = {{"secret", {.can_score = true}}};
   SocketClient client(GetEndpoint());
