@@ -12,13 +12,30 @@ transaction days later, and the product could not take them at all. [docs/ingest
 | Where the position lives | The cluster's producer record. After a conflict or a failed fetch, a partition discards its state and asks again. | Group offsets: they do not commit with the step, or go back with a restore. |
 | The consumer group | A handle of its own that fetches nothing. Each partition has a cursor on librdkafka's simple consumer. | Fetching through the group: all partitions share one queue, so holding one back for its labels needs pause and seek around every rebalance. |
 | The identity of the brokers and the topic | Metadata of producers without rows, under ids that depend only on the stream's name | Putting it into the producer id, as first planned. A mirror would then get fresh ids and be learned again in silence, instead of stopping. |
-| A recreated topic | The timestamp and key of the first message seen, checked after every lost connection | Topic ids: librdkafka 2.0.2 has none. The end offset alone misses a topic that has grown past the position. |
+| A recreated topic | The first and [the last](#a-recreated-topic-without-its-first-offset) message that were read, checked after every lost connection | Topic ids: librdkafka 2.0.2 has none. The end offset alone misses a topic that has grown past the position. |
 | The decision after a rollback | `--replay-undone V`, sent as `no_rollback_after` | A plain flag: left in a service's unit, it would replay the next bad feed at the automatic restart. |
 | A row that the cluster refuses | Bisecting the batch in memory | Fetching again with a smaller batch: a dozen round trips for each bad row. |
 | The store | RocksDB without a write-ahead log. Progress and labels are flushed atomically. | LevelDB has no merge operator, compaction filter or partitioned filters. It was not measured. |
 | Counting late labels | A second column family with the learned ids | Counting unmatched labels: with several processes, most belong to the others. |
 
 RocksDB costs every start of `neurocut` about 4 ms and 8 MB of mostly shared pages (an empty program: 3.2 ms without it, 7.3 ms with it, 5.1 ms linked statically). It stays a shared library, so that Debian's fixes reach it.
+
+## A recreated topic without its first offset
+
+The first message's fingerprint expires with that message, so after one retention period nothing identified a partition. A recreated topic that had passed the old position was then read from
+there: the test's 19 messages were skipped with exit code 0. In a labels topic, the skipped chargebacks would have become good rows.
+
+| Option | Result |
+|---|---|
+| Topic ids | librdkafka 2.0.2 has none. |
+| A new producer for a recent message, now and then | Producers are kept for ever, and retention can still leave only messages after the latest one. Not built. |
+| The group's committed offsets, which Kafka deletes with the topic | They also expire by themselves, and `--until-end` has no group. Not built. |
+| Timestamps against the time of the read, alone | A producer may set old timestamps, and an ordinary one may be ahead of our clock. |
+| The last message read, stored with each batch (chosen) | If any learned message is retained, so is this one. It commits with its offsets, and costs 40 bytes a batch. |
+
+For that, a range above all of a producer's sequences now replaces its metadata. The labels topic's mark is in the label table's progress. The mark includes the value's hash, since keys are often absent.
+If the marked offset has no message, a topic without compaction is refused. A compacted one is refused if its oldest message is newer than the mark. So what still passes is a compacted copy with
+old timestamps that lacks both marked offsets, which no query can tell from the original.
 
 ## Ways to teach negatives
 

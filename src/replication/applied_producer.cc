@@ -89,7 +89,10 @@ uint64_t AppliedProducer::GetMinVersion(uint64_t sequence) const {
 void AppliedProducer::AddBatch(const wire::Batch& batch, uint64_t version,
                                uint64_t last_rollback_version,
                                const RollbackBoundaries* boundaries) {
-  if (sequences_.empty()) metadata_ = batch.producer_metadata();
+  if (sequences_.empty() || (batch.has_last_sequence() && !batch.producer_metadata().empty() &&
+                             batch.sequence() > sequences_.ranges().back().last)) {
+    metadata_ = batch.producer_metadata();
+  }
   const bool is_new_version = version > GetLastVersion();
   if (!last_batch_ || is_new_version || batch.sequence() > last_batch_->sequence) {
     last_batch_ = {batch.sequence(), batch.content_hash()};

@@ -12,6 +12,8 @@ wire::ProducerReport::Kind ClassifyProducer(const std::string& producer_id,
                                             const replication::AppliedBatchTable& table) {
   if (producer_id.empty()) return wire::ProducerReport::OTHER;
   if (producer_id.starts_with(runtime::kBenchProducerPrefix)) return wire::ProducerReport::BENCH;
+  // The producers of `neurocut ingest` have metadata too.
+  if (producer_id.starts_with("kafka:")) return wire::ProducerReport::FEED;
   return table.GetProducer(producer_id).metadata().empty() ? wire::ProducerReport::FEED
                                                            : wire::ProducerReport::FILE;
 }

@@ -113,6 +113,22 @@ TEST(AppliedBatchTableTest, RejectedBatchIsNotApplied) {
   EXPECT_EQ(idempotency_record->content_hash, MakeBatch(2).content_hash());
 }
 
+TEST(AppliedBatchTableTest, OnlyTheHighestRangeOfSequencesReplacesMetadata) {
+  AppliedBatchTable table(Version(0));
+  const auto apply_batch = [&table](uint64_t sequence, bool is_range, const char* metadata) {
+    wire::Batch batch = MakeBatch(sequence);
+    if (is_range) batch.set_last_sequence(sequence + 9);
+    batch.set_producer_metadata(metadata);
+    ApplyStep(table, {batch});
+    return table.GetProducer(batch.producer_id()).metadata();
+  };
+  EXPECT_EQ(apply_batch(0, true, "first"), "first");
+  EXPECT_EQ(apply_batch(20, true, "highest"), "highest");
+  EXPECT_EQ(apply_batch(10, true, "lower"), "highest");
+  EXPECT_EQ(apply_batch(30, true, ""), "highest");
+  EXPECT_EQ(apply_batch(40, false, "single"), "highest");
+}
+
 TEST(AppliedBatchTableTest, RangeLimitRefusesOnlyNewGaps) {
   AppliedBatchTable applied_batch_table{Version()};
   ApplyStep(applied_batch_table, MakeBatches(10, kMaxRangesPerProducer, 4));

@@ -59,7 +59,8 @@ StatusOr<std::vector<KafkaMessage>> BrokerQueries::FetchMessages(const TopicPart
   return messages;
 }
 
-StatusOr<std::optional<int64_t>> BrokerQueries::FetchRetentionSeconds(const std::string& topic) {
+StatusOr<std::map<std::string, std::string>> BrokerQueries::FetchSettings(const std::string& topic,
+                                                                          std::string_view name) {
   const KafkaPointer<rd_kafka_ConfigResource_t, rd_kafka_ConfigResource_destroy> resource(
       rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, topic.c_str()));
   const KafkaPointer<rd_kafka_queue_t, rd_kafka_queue_destroy> queue(
@@ -69,7 +70,8 @@ StatusOr<std::optional<int64_t>> BrokerQueries::FetchRetentionSeconds(const std:
   const KafkaPointer<rd_kafka_event_t, rd_kafka_event_destroy> event(
       rd_kafka_queue_poll(queue.get(), kBrokerTimeoutMs));
   const auto make_error = [&](rd_kafka_resp_err_t code) {
-    return client_->MakeRequestError("cannot read retention.ms of the topic " + topic, code);
+    return client_->MakeRequestError(fmt::format("cannot read {} of the topic {}", name, topic),
+                                     code);
   };
   if (!event) return make_error(RD_KAFKA_RESP_ERR__TIMED_OUT);
   if (const auto code = rd_kafka_event_error(event.get())) return make_error(code);
@@ -84,9 +86,20 @@ StatusOr<std::optional<int64_t>> BrokerQueries::FetchRetentionSeconds(const std:
     const char* const value = rd_kafka_ConfigEntry_value(entry);
     if (value != nullptr) settings[rd_kafka_ConfigEntry_name(entry)] = value;
   }
+  return settings;
+}
+
+StatusOr<bool> BrokerQueries::FetchIsCompacted(const std::string& topic) {
+  ASSIGN_OR_RETURN(auto settings, FetchSettings(topic, "cleanup.policy"));
+  return settings["cleanup.policy"].contains("compact");
+}
+
+StatusOr<std::optional<int64_t>> BrokerQueries::FetchRetentionSeconds(const std::string& topic) {
+  ASSIGN_OR_RETURN(auto settings, FetchSettings(topic, "retention.ms"));
   int64_t milliseconds = 0;
   if (!absl::SimpleAtoi(settings["retention.ms"], &milliseconds)) {
-    return make_error(RD_KAFKA_RESP_ERR__BAD_MSG);
+    return client_->MakeRequestError("cannot read retention.ms of the topic " + topic,
+                                     RD_KAFKA_RESP_ERR__BAD_MSG);
   }
   if (milliseconds < 0 || !settings["cleanup.policy"].contains("delete")) return std::nullopt;
   return milliseconds / 1000;

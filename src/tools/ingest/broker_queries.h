@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -28,9 +29,14 @@ class BrokerQueries {
                                                     size_t max_count);
   // Returns nullopt if the topic does not delete messages by their age.
   StatusOr<std::optional<int64_t>> FetchRetentionSeconds(const std::string& topic);
+  StatusOr<bool> FetchIsCompacted(const std::string& topic);
 
  private:
   explicit BrokerQueries(std::unique_ptr<KafkaClient> client) : client_(std::move(client)) {}
+
+  // The result has cleanup.policy. An error names the setting `name`.
+  StatusOr<std::map<std::string, std::string>> FetchSettings(const std::string& topic,
+                                                             std::string_view name);
 
   std::unique_ptr<KafkaClient> client_;
 };

@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 constexpr Duration kMetadataInterval = 200ms;
 constexpr Duration kExpiryInterval = 1h;
 constexpr size_t kOldestSampleSize = 100;
-constexpr int kTableFormatVersion = 3;
+constexpr int kTableFormatVersion = 4;
 
 StatusOr<fs::path> ChooseParentDirectory(const IngestOptions& options) {
   if (!options.label_directory.empty()) return fs::path(options.label_directory);

@@ -50,6 +50,8 @@ int64_t LabelReader::GetCompleteTime() const {
 Status LabelReader::OpenCursor() {
   RETURN_IF_ERROR(context_.record.CheckBrokerCluster());
   ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));
+  RETURN_IF_ERROR(
+      context_.record.CheckReadMark(partition_, progress_.read_mark, progress_.next_offset));
   ASSIGN_OR_RETURN(const OffsetRange retained, context_.brokers.FetchRetainedOffsets(partition_));
   if (progress_.next_offset > retained.end) {
     return context_.record.MakeRecreatedError(
@@ -78,6 +80,7 @@ Status LabelReader::ReadMessages() {
     if (!is_identified_) {
       ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));
     }
+    progress.read_mark = ReadMark::Create(&*message);
     ASSIGN_OR_RETURN(const bool is_added, AddMessage(*std::move(message), progress, letters));
     if (!is_added) break;
     progress.next_offset = cursor_->position();

@@ -21,6 +21,7 @@ struct LabelProgress {
   // this Unix time, the partition counts as complete only up to time_before_pause.
   int64_t backlog_end_time = 0;
   int64_t time_before_pause = 0;
+  ReadMark read_mark;
 };
 
 inline constexpr int64_t kUnknownTime = INT64_MAX;

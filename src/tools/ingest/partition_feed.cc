@@ -35,6 +35,7 @@ Status PartitionFeed::UpdatePlan(TimePoint now) {
 Status PartitionFeed::OpenFeed() {
   RETURN_IF_ERROR(context_.record.CheckBrokerCluster());
   ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));
+  RETURN_IF_ERROR(context_.record.CheckLearnedMessages(partition_.index));
   ASSIGN_OR_RETURN(CheckedPlan plan, FetchCheckedPlan(context_, partition_.index));
   segments_ = std::move(plan.segments);
   no_rollback_after_ = plan.no_rollback_after;
@@ -66,6 +67,7 @@ void PartitionFeed::CloseFeed() {
   open_batch_bytes_ = 0;
   unsent_batches_.clear();
   cursor_.reset();
+  read_mark_ = {};
   stop_cause_ = OkStatus();
 }
 
@@ -94,6 +96,7 @@ Status PartitionFeed::ReadNextRow() {
     if (next_row_ || segments_.empty() || is_stopped() || !unsent_batches_.empty()) break;
     const Segment segment = segments_.front();
     if (segment.is_skipped) {
+      read_mark_ = FetchReadMark(context_.brokers, partition_, segment.offsets.end);
       open_batch_.skipped_offset_count += segment.offsets.end - segment.offsets.begin;
       FinishBatchAt(segment.offsets.end);
       break;
@@ -115,6 +118,7 @@ Status PartitionFeed::ReadNextRow() {
     if (!is_identified_) {
       ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));
     }
+    read_mark_ = ReadMark::Create(&parsed->message);
     AddMessage(std::move(parsed->message), std::move(parsed->transaction));
   }
   return OkStatus();
@@ -172,9 +176,11 @@ void PartitionFeed::FinishBatchAt(int64_t end_offset) {
   batch.segment = segment;
   batch.segment.offsets.end = segment.offsets.begin = end_offset;
   batch.no_rollback_after = no_rollback_after_;
+  batch.read_mark = read_mark_;
   open_batch_bytes_ = 0;
   if (end_offset < segment.offsets.end) return;
   cursor_.reset();
+  read_mark_ = {};
   segments_.pop_front();
   open_batch_end_ = segments_.front().offsets.begin;
 }

@@ -73,6 +73,7 @@ class PartitionFeed {
   std::deque<Segment> segments_;
   uint64_t no_rollback_after_ = 0;
   std::optional<TransactionCursor> cursor_;  // In the first segment.
+  ReadMark read_mark_;                       // Likewise.
   bool is_identified_ = false;
   StreamBatch open_batch_;  // Starts with the first segment.
   size_t open_batch_bytes_ = 0;

@@ -1,7 +1,12 @@
 #include "tools/ingest/stream_batch.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
+#include <array>
 #include <ctime>
+
+#include "base/bytes.h"
 
 namespace neurocut::tools::ingest {
 
@@ -9,8 +14,13 @@ std::string StreamBatch::MakeRequestBody(const std::string& producer_id) const {
   // With max_step_rows 1, pipelined batches of a partition never share a step.
   std::string body =
       fmt::format(R"({{"producer_id":"{}","sequence":{},"last_sequence":{},"no_rollback_after":{},)"
-                  R"("max_step_rows":1,"transactions":[)",
+                  R"("max_step_rows":1,)",
                   producer_id, segment.offsets.begin, segment.offsets.end - 1, no_rollback_after);
+  if (!read_mark.empty()) {
+    const std::string metadata(ViewBytes(std::array{read_mark}));
+    body += fmt::format(R"("producer_metadata":"{}",)", absl::BytesToHexString(metadata));
+  }
+  body += R"("transactions":[)";
   std::string labels = R"(],"labels":[)";
   size_t size = body.size() + labels.size() + 2;
   for (const StreamRow& row : rows) size += row.transaction.json.size() + 3;
@@ -27,7 +37,7 @@ std::string StreamBatch::MakeRequestBody(const std::string& producer_id) const {
 StreamBatch StreamBatch::SplitOffSecondHalf() {
   NEUROCUT_CHECK(rows.size() >= 2);
   const auto middle = rows.begin() + rows.size() / 2;
-  StreamBatch second{partition_index, segment, no_rollback_after};
+  StreamBatch second{partition_index, segment, no_rollback_after, read_mark};
   segment.offsets.end = second.segment.offsets.begin = middle->message.offset();
   second.rows.assign(std::move_iterator(middle), std::move_iterator(rows.end()));
   rows.erase(middle, rows.end());

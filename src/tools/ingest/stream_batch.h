@@ -23,6 +23,7 @@ struct StreamBatch {
   int32_t partition_index = 0;
   Segment segment;
   uint64_t no_rollback_after = 0;
+  ReadMark read_mark;  // It covers every message of the batch. Empty if there is none.
   std::vector<StreamRow> rows;
   // They must be durable before the batch is sent.
   std::vector<DeadLetter> dead_letters;

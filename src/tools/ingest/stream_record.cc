@@ -17,20 +17,6 @@ constexpr std::string_view kNewStreamAdvice =
     "If its messages are new, give another --stream-name. If some were learned already, also give "
     "--start-time";
 
-// The metadata of a "first" producer. Stored, so it must never change.
-struct MessageFingerprint {
-  int64_t offset = 0;
-  int64_t timestamp_ms = 0;
-  uint64_t key_hash = 0;
-
-  bool operator==(const MessageFingerprint&) const = default;
-};
-
-// It omits the value, which a broker may remove from a message that it keeps.
-MessageFingerprint ComputeFingerprint(const KafkaMessage& message) {
-  return {message.offset(), message.timestamp_ms(), HashBytes128(message.key()).low};
-}
-
 OffsetRanges ConvertRanges(const std::vector<ProducerDescription::Range>& sequences) {
   OffsetRanges ranges;
   for (const auto [first, last] : sequences) {
@@ -112,7 +98,7 @@ StatusOr<bool> StreamRecord::CheckPartitionIdentity(const TopicPartition& partit
     if (retained.begin >= retained.end) return false;
     ASSIGN_OR_RETURN(const auto messages, brokers_.FetchMessages(partition, retained.begin, 1));
     if (messages.empty()) return false;
-    const std::array fingerprint = {ComputeFingerprint(messages.front())};
+    const std::array fingerprint = {MessageFingerprint::Compute(messages.front())};
     RETURN_IF_ERROR(CreateProducer(producer_id, 0, ViewBytes(fingerprint)));
     ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
     if (producer.metadata == ViewBytes(fingerprint)) return true;
@@ -126,11 +112,26 @@ StatusOr<bool> StreamRecord::CheckPartitionIdentity(const TopicPartition& partit
   if (expected.offset < retained.begin) return true;
   ASSIGN_OR_RETURN(const auto messages, brokers_.FetchMessages(partition, expected.offset, 1));
   if (messages.empty() || messages.front().offset() > expected.offset ||
-      ComputeFingerprint(messages.front()) == expected) {
+      MessageFingerprint::Compute(messages.front()) == expected) {
     return true;
   }
   return MakeRecreatedError(partition,
                             fmt::format("has another message at offset {}", expected.offset));
+}
+
+Status StreamRecord::CheckLearnedMessages(int32_t partition_index) {
+  ASSIGN_OR_RETURN(const ProducerDescription producer,
+                   FetchProducer(GetProducerId(partition_index, 0)));
+  if (producer.metadata.size() != sizeof(ReadMark)) return OkStatus();
+  return CheckReadMark({options_.topic, partition_index},
+                       ByteReader(producer.metadata).ReadValue<ReadMark>(),
+                       ConvertRanges(producer.ranges).back().end);
+}
+
+Status StreamRecord::CheckReadMark(const TopicPartition& partition, const ReadMark& mark,
+                                   int64_t end_offset) {
+  ASSIGN_OR_RETURN(const auto conflict, FindMarkConflict(brokers_, partition, mark, end_offset));
+  return conflict ? MakeRecreatedError(partition, *conflict) : OkStatus();
 }
 
 StatusOr<PartitionPlan> StreamRecord::FetchPlan(int32_t partition_index) {

@@ -4,7 +4,8 @@
 //   kafka:NAME:P:start           Claims the offsets that were deleted before the stream began.
 //   kafka:NAME:P:first           Its metadata identifies the partition by an early message.
 //   kafka:NAME:labels:P:first    The same for a partition of the labels topic.
-//   kafka:NAME:P                 Generation 0: the offsets are its sequences.
+//   kafka:NAME:P                 Generation 0: the offsets are its sequences. Its metadata is the
+//                                ReadMark of its highest batch.
 //   kafka:NAME:P:G               Generation G: offsets that rollbacks have undone in all before it.
 #pragma once
 
@@ -15,7 +16,7 @@
 
 #include "tools/client/blocking_client.h"
 #include "tools/file_training/cluster_queries.h"
-#include "tools/ingest/broker_queries.h"
+#include "tools/ingest/read_mark.h"
 
 namespace neurocut::tools::ingest {
 
@@ -55,6 +56,9 @@ class StreamRecord {
   // Fails if `partition` is not the one that the stream began with. Returns false if it has had no
   // message to identify it by.
   StatusOr<bool> CheckPartitionIdentity(const TopicPartition& partition);
+  // Both fail if the partition's offsets that were read now have other messages.
+  Status CheckLearnedMessages(int32_t partition_index);
+  Status CheckReadMark(const TopicPartition& partition, const ReadMark& mark, int64_t end_offset);
   StatusOr<PartitionPlan> FetchPlan(int32_t partition_index);
 
   std::string GetProducerId(int32_t partition_index, uint32_t generation) const;

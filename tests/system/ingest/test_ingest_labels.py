@@ -252,3 +252,15 @@ def test_labels_that_retention_has_deleted_teach_no_negatives(join):
         labels.append_values([{"time": START + 30 * DAY}], timestamp=START)
     assert "the topic chargebacks was recreated" in join.run_ingest(exit_status=1)
     join.check_model()
+
+
+def test_recreated_labels_topic_without_the_first_offset_stops_ingest(join):
+    join.broker.create_topic("payments")
+    for first_day, exit_status in (0, 0), (1, 1):
+        (labels,) = join.broker.create_topic("chargebacks")
+        for day in range(first_day, 10 + 10 * first_day):
+            append_heartbeat(labels, day)
+        labels.start_offset = first_day
+        join.broker.topics["payments"][0].append_values([{"key": "a", "id": 1, "time": START}])
+        output = join.run_ingest(exit_status=exit_status)
+    assert re.search("chargebacks was recreated.*another message at offset 9", output)

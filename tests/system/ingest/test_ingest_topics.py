@@ -6,10 +6,9 @@ import signal
 import ssl
 import subprocess
 
-import pytest
 from harness.ingest import ROW_TRACKING_MODEL
 from harness.kafka_broker import Partition, ScriptedBroker
-from harness.processes import TIMEOUT_SECONDS, is_stopped, wait_until
+from harness.processes import is_stopped, wait_until
 
 MALFORMED_VALUES = {
     b"not json": "JSON",
@@ -195,23 +194,38 @@ def test_recreated_topic_and_other_broker_cluster_stop_ingest(stream):
     stream.check_model()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="only the first message of the stream identifies a partition",
-)
 def test_recreated_topic_without_the_first_offset_stops_ingest(stream):
     (original,) = stream.broker.create_topic("payments")
     original.append_values(stream.rows.create_rows(20), timestamp=1_700_000_000)
     stream.run_ingest()
 
-    (recreated,) = stream.broker.create_topic("payments")
-    recreated.append_values(stream.rows.create_rows(30, is_expected=False))
-    recreated.start_offset = 1
-    ingest = stream.start_ingest(until_end=True)
-    if ingest.process.wait(TIMEOUT_SECONDS) == 0:
-        pytest.fail("ingest exited with 0, and skipped the offsets 1 to 19 of the recreated topic")
-    assert "recreated" in ingest.wait_for_exit(1)
+    def check_error(evidence, timestamp=None, removed_offsets=(), **settings):
+        (recreated,) = stream.broker.create_topic("payments", **settings)
+        recreated.append_values(stream.rows.create_rows(30, is_expected=False), timestamp)
+        recreated.start_offset = 1
+        recreated.compact_offsets(removed_offsets)
+        assert re.search(f"recreated.*{evidence}", stream.run_ingest(exit_status=1))
+
+    check_error("another message at offset 19")
+    check_error("another message at offset 19", timestamp=1_700_000_000)
+    check_error("no message at offset 19", timestamp=1_700_000_000, removed_offsets={19})
+    check_error("offset 1 whose timestamp", removed_offsets={19}, cleanup_policy="compact")
+    stream.check_model()
+
+
+def test_retention_and_compaction_of_learned_messages_do_not_stop_ingest(stream):
+    (partition,) = stream.broker.create_topic("payments", cleanup_policy="compact,delete")
+    for start_offset, removed_offsets in (0, ()), (9, ()), (20, ()), (21, {29}):
+        partition.append_values(stream.rows.create_rows(10))
+        partition.start_offset = start_offset
+        partition.compact_offsets(removed_offsets)
+        stream.run_ingest()
+    # The only retained message is skipped without a read, and has a timestamp in the future.
+    partition.append_values([b"bad"], timestamp=4_000_000_000)
+    stream.run_ingest(skip_offsets="payments:0:40")
+    partition.start_offset = 40
+    partition.append_values(stream.rows.create_rows(10))
+    stream.run_ingest()
     stream.check_model()
 
 
