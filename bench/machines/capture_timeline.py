@@ -81,6 +81,7 @@ def read_process_counters(node_names: list[str]) -> dict[tuple[str, str, str], f
         nodes = [argument for argument in arguments if argument in node_names]
         if nodes and Path(arguments[0]).resolve().is_relative_to(BUNDLE):
             name = nodes[0]
+            counters[pid, name, "resident_bytes"] = int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
             for task in directory.glob("task/*"):
                 if scheduler_fields := read_text(task / "schedstat").split():
                     counters[pid, name, "run_queue"] += int(scheduler_fields[1]) / 1e9
@@ -193,8 +194,12 @@ def capture_run(host: str, start_time: float, duration: float) -> dict[str, Any]
     measured_duration = time.time() - initial_time
     increases = subtract_counters(counters, initial_counters)
     process_increases: Counters = collections.defaultdict(float)
+    resident_bytes = 0.0
     for key, value in read_process_counters(node_names).items():
-        process_increases[f"process/{key[1]}/{key[2]}"] += value - initial_processes.get(key, 0)
+        if key[2] == "resident_bytes":
+            resident_bytes += value
+        else:
+            process_increases[f"process/{key[1]}/{key[2]}"] += value - initial_processes.get(key, 0)
     for scraper in scrapers.values():
         scraper.scrape_metrics()
     processor = re.search(r"model name\s*: (.*)", read_text(Path("/proc/cpuinfo")))
@@ -206,6 +211,7 @@ def capture_run(host: str, start_time: float, duration: float) -> dict[str, Any]
         "start_delay": round(initial_time - start_time, 2),
         "duration": round(measured_duration, 3),
         "counters": increases | round_counters(process_increases),
+        "resident_bytes": resident_bytes,  # Of the nodes, at the end.
         "steal_seconds": steal_seconds,  # For each sample interval.
         "gateways": {name: scraper.summarize_run() for name, scraper in scrapers.items()},
     }

@@ -240,6 +240,7 @@ def print_machines(run: Run) -> None:
                 format_spread(100 * machine.sum_node_rates("run_queue") for machine in machines),
                 format_spread(machine.sum_node_rates("time_slices") for machine in machines),
                 format_spread(machine.rates["tcp/RetransSegs"] for machine in machines),
+                format_spread(each.capture.get("resident_bytes", 0) / 1e6 for each in machines),
             ]
         )
     print_table(
@@ -249,7 +250,7 @@ def print_machines(run: Run) -> None:
     )
     print_table(
         "Median / 90% / maximum of the machines.",
-        ["Role", "% not idle", "% steal", "% in the run queue", "Time slices/s", "Retransmits/s"],
+        ["Role", "% not idle", "% steal", "% in the run queue", "Slices/s", "Retransmits/s", "MB"],
         spread_rows,
     )
 
