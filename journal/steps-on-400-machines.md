@@ -123,3 +123,12 @@ Both builds ran at once, as two clusters on the same 437 machines, and took the 
 - **Acknowledgements were faster:** the p50 fell by 8% to 20% at 1x and by 22% at 2x.
 - **Training alone still does not hold 160,000,** although the second run held it beside 100,000 scores. The view changed 4 times instead of 15, and no attempt was discarded, so we were wrong to blame the evictions for the rate.
   The passes took 500 ms for 55,000 rows, and waited 186 ms for single forward replies, against 120 ms with 30bd0680.
+
+## The questions for the fifth run
+
+The simulator has now mispredicted twice, and one machine has neither steal time nor a tunnel. Whole runs of two builds also differ less than the hosts do from minute to minute.
+
+1. Where does the time of a score and of a step go, by phase and by machine? [where-the-time-goes.md](where-the-time-goes.md) has the answer.
+2. Which of the candidate changes to scores and steps gain on real hosts? A temporary patch switches each one every second, or every second step, within one run.
+
+Both depend on the groups of ten and on the slowest of 400 machines, so the cluster is the same as before.
