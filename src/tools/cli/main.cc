@@ -12,6 +12,7 @@
 #include "tools/cli/confirm_move_command.h"
 #include "tools/cli/down_command.h"
 #include "tools/cli/draft_command.h"
+#include "tools/cli/evaluate_command.h"
 #include "tools/cli/export_command.h"
 #include "tools/cli/import_command.h"
 #include "tools/cli/ingest_command.h"
@@ -67,6 +68,7 @@ int main(int argc, char** argv) {
   neurocut::tools::AddCalibrateCommand(app);
   neurocut::tools::AddDraftCommand(app);
   neurocut::tools::AddInspectCommand(app);
+  neurocut::tools::AddEvaluateCommand(app);
   neurocut::tools::AddVerifyCommand(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
