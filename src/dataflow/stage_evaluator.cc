@@ -316,6 +316,8 @@ uint32_t StageEvaluator::row_count() const { return state_->stage.header.row_cou
 
 uint32_t StageEvaluator::stage_index() const { return state_->stage.header.stage_index; }
 
+uint64_t StageEvaluator::work() const { return state_->work; }
+
 StatusOr<bool> StageEvaluator::ComputeSlice(engine::Workspace& workspace) {
   State& state = *state_;
   NEUROCUT_CHECK(state.phase != Phase::kAwaitingBackward && state.phase != Phase::kFinished);

@@ -17,8 +17,12 @@ namespace neurocut::dataflow {
 class StageRunner {
  public:
   // The arguments must outlive this object.
-  StageRunner(runtime::Environment& environment, const plan::StageGraph& graph, ThreadPool& threads)
-      : environment_(environment), graph_(graph), workspace_(threads) {}
+  StageRunner(runtime::Environment& environment, const plan::StageGraph& graph, ThreadPool& threads,
+              uint64_t min_range_work = TaskQueue::kMinRangeWork)
+      : environment_(environment),
+        graph_(graph),
+        workspace_(threads),
+        queue_(graph_, workspace_, [this] { environment_.RequestAdvance(); }, min_range_work) {}
 
   const engine::Workspace& workspace() const { return workspace_; }
   // Summed over all servers, this is the number of rows scored, and a little more for hedges.
@@ -53,7 +57,7 @@ class StageRunner {
   runtime::Environment& environment_;
   const plan::StageGraph& graph_;
   engine::Workspace workspace_;
-  TaskQueue queue_{graph_, workspace_, [this] { environment_.RequestAdvance(); }};
+  TaskQueue queue_;
   std::map<StageTask::Key, StageTask> traces_;  // The answered forward requests of training passes.
   TimePoint busy_start_time_;  // Of the interval that is not yet in a busy_duration.
   double scored_row_count_ = 0;

@@ -60,6 +60,7 @@ struct StageTask {
   TimePoint deadline;
   // The request's until the evaluator has taken it. In a trace, the reply's.
   std::string payload;
+  size_t request_bytes = 0;
   std::shared_ptr<engine::GradientAccumulator> gradient_sums;  // Of a backward request.
   std::optional<uint64_t> retained_task_id;  // If set, `gradient_sums` has only this request.
   // Of a backward request without a trace, until the forward hop has been repeated.

@@ -12,9 +12,16 @@ namespace {
 // A full pass of standard rows takes up to 14, and must not wait behind later passes for its last.
 constexpr size_t kSlicesPerTurn = 16;
 
-// With this many threads, the node's thread computes only first slices. A thread that mostly sleeps
-// gets a core sooner when a message arrives.
+// With this many threads, the node's thread computes only first slices and small live requests. A
+// thread that mostly sleeps gets a core sooner when a message arrives.
 constexpr size_t kMinDelegatingThreadCount = 4;
+
+constexpr double kWorkSmoothingDivisor = 8;
+
+// A hand-off to a worker and back would delay it by two wake-ups (journal/full-size.md).
+bool IsSmallLiveRequest(wire::PassClass pass_class, const StageTask& task) {
+  return pass_class == wire::LIVE_SCORING && task.range_count == 1;
+}
 
 // A backward request frees its trace, and is costly for another server to take over.
 auto GetOrder(const StageTask& task) { return std::pair(!task.is_backward, task.rank); }
@@ -22,12 +29,14 @@ auto GetOrder(const StageTask& task) { return std::pair(!task.is_backward, task.
 }  // namespace
 
 TaskQueue::TaskQueue(const plan::StageGraph& graph, engine::Workspace& workspace,
-                     std::function<void()> on_finished)
+                     std::function<void()> on_finished, uint64_t min_range_work)
     : graph_(graph),
       workspace_(workspace),
       threads_(workspace.threads()),
       is_delegating_(threads_.thread_count() >= kMinDelegatingThreadCount),
       on_finished_(std::move(on_finished)),
+      min_range_work_(min_range_work),
+      work_per_byte_(graph.stage_count()),
       schedulers_(threads_.thread_count()) {
   threads_.SetBackgroundWork(
       [this](size_t thread_index) { return ComputeWorkerSlice(thread_index); });
@@ -56,22 +65,41 @@ std::optional<TimePoint> TaskQueue::GetArrivalTime(wire::PassClass pass_class) c
   return entries_[pass_class].front().task.arrival_time;
 }
 
+size_t TaskQueue::ChooseRangeCount(wire::PassClass pass_class, const StageTask& task) const {
+  if (task.forward_hop) return std::max<size_t>(1, task.forward_hop->range_count());
+  // Each range costs CPU time and reply bytes. A live request is split for all threads to lower its
+  // latency, and the others only for the idle threads.
+  const size_t other_count = pass_class == wire::LIVE_SCORING ? 0 : entries_[pass_class].size();
+  const size_t thread_count = threads_.thread_count() - (is_delegating_ ? 1 : 0);
+  size_t count = thread_count / (other_count + 1);
+  if (const uint32_t stage_index = std::get<2>(task.key);
+      !task.is_backward && stage_index < work_per_byte_.size() && work_per_byte_[stage_index]) {
+    const double work = *work_per_byte_[stage_index] * task.request_bytes;
+    count = std::min<double>(count, work / min_range_work_);
+  }
+  return std::max<size_t>(1, count);
+}
+
+void TaskQueue::ObserveWork(const StageTask& task) {
+  if (task.is_backward || !task.status.ok()) return;
+  const double sample = static_cast<double>(task.evaluator->work()) / task.request_bytes;
+  std::optional<double>& mean = work_per_byte_[task.evaluator->stage_index()];
+  mean = mean ? *mean + (sample - *mean) / kWorkSmoothingDivisor : sample;
+}
+
 void TaskQueue::Insert(wire::PassClass pass_class, StageTask task) {
   std::unique_lock lock(mutex_);
   Entries& entries = entries_[pass_class];
-  // Each range costs CPU time and reply bytes. A live request is split for all threads to lower its
-  // latency, and the others only for the idle threads.
-  const size_t other_count = pass_class == wire::LIVE_SCORING ? 0 : entries.size();
-  const size_t thread_count = threads_.thread_count() - (is_delegating_ ? 1 : 0);
-  task.range_count = std::max<size_t>(
-      1, task.forward_hop ? task.forward_hop->range_count() : thread_count / (other_count + 1));
+  task.request_bytes = task.payload.size();
+  task.range_count = ChooseRangeCount(pass_class, task);
+  const bool needs_worker = !entries.empty() || !IsSmallLiveRequest(pass_class, task);
   auto position = entries.end();
   while (position != entries.begin() && GetOrder(std::prev(position)->task) > GetOrder(task)) {
     --position;
   }
   entries.insert(position, {std::move(task)});
   lock.unlock();
-  threads_.WakeWorkers(1);
+  if (needs_worker) threads_.WakeWorkers(1);
 }
 
 void TaskQueue::CancelTask(const StageTask::Key& key, bool is_backward) {
@@ -109,8 +137,8 @@ bool TaskQueue::ComputeSlice(wire::PassClass pass_class, TimePoint now) {
   now_ = now;
   const auto entry = FindReadyEntry(pass_class);
   if (entry == entries_[pass_class].end()) return false;
-  // A small request is finished in its first slice, sooner than a worker would wake.
-  if (entry->slice_count != 0 && (is_delegating_ || CountParts() < threads_.thread_count())) {
+  if (entry->slice_count != 0 && !IsSmallLiveRequest(pass_class, entry->task) &&
+      (is_delegating_ || CountParts() < threads_.thread_count())) {
     return false;
   }
   ComputePart(pass_class, entry, /*thread_index=*/0, lock);
@@ -174,6 +202,7 @@ void TaskQueue::ComputePart(wire::PassClass pass_class, Entries::iterator entry,
 
 std::vector<StageTask> TaskQueue::TakeFinishedTasks() {
   const std::lock_guard lock(mutex_);
+  for (const StageTask& task : finished_tasks_) ObserveWork(task);
   return std::exchange(finished_tasks_, {});
 }
 

@@ -20,10 +20,13 @@ namespace neurocut::dataflow {
 // Only the node's thread may call the methods.
 class TaskQueue {
  public:
+  // About one slice. A smaller range takes less time than a worker's wake-up in a virtual machine.
+  static constexpr uint64_t kMinRangeWork = 50'000;
+
   // The references must outlive this object. A worker calls `on_finished` after each task that it
-  // has finished.
+  // has finished. A request is split only into ranges with an estimated `min_range_work`.
   TaskQueue(const plan::StageGraph& graph, engine::Workspace& workspace,
-            std::function<void()> on_finished);
+            std::function<void()> on_finished, uint64_t min_range_work);
   ~TaskQueue();
 
   bool IsEmpty() const;
@@ -58,6 +61,8 @@ class TaskQueue {
   };
   using Entries = std::list<Entry>;
 
+  size_t ChooseRangeCount(wire::PassClass pass_class, const StageTask& task) const;
+  void ObserveWork(const StageTask& task);
   size_t CountParts() const;
   Entries::iterator FindReadyEntry(wire::PassClass pass_class);
   bool ComputeWorkerSlice(size_t thread_index);
@@ -70,6 +75,9 @@ class TaskQueue {
   ThreadPool& threads_;
   bool is_delegating_;
   std::function<void()> on_finished_;
+  const uint64_t min_range_work_;
+  // By stage, of recent forward requests. Only the node's thread uses it.
+  std::vector<std::optional<double>> work_per_byte_;
   std::vector<SliceScheduler> schedulers_;  // By thread index.
   std::atomic<OverdueWork> overdue_work_;
   std::atomic<uint64_t> training_slice_count_ = 0;

@@ -11,6 +11,7 @@ uint64_t OldLines::GetCopyBytes() const {
 }
 
 void OldLines::TouchMemory(size_t line_count) {
+  is_saved_.TouchMemory();
   lines_.Grow(line_count);
   std::fill_n(lines_.data(), line_count, CellLine{});
 }

@@ -43,6 +43,9 @@ class RankBitmap {
   size_t size_bytes() const { return words_.size_bytes(); }
   std::string_view bytes() const { return ViewBytes(words_.span()); }
 
+  // Faults in the pages of an empty set.
+  void TouchMemory() { std::fill_n(words_.data(), words_.size(), Word{}); }
+
   // `id` must exceed every member.
   void Append(model::NeuronId id) { Insert(id, member_count_++); }
   // An alternative to Append for a caller that counts the members. `id` must exceed every member in

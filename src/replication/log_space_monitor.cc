@@ -12,6 +12,7 @@ constexpr Duration kMeasurementInterval = 1s;
 // writes the applied batch table.
 constexpr double kLowShare = 0.7;
 constexpr double kExhaustedShare = 0.85;
+constexpr double kLargeShare = kLowShare / 2;
 // With the shares above, a retained log that outgrows its disk leaves at most 43 MB and 18 MB free.
 constexpr uint64_t kMaxCountedRetainedBytes = 100 * storage::kBytesPerMegabyte;
 
@@ -65,6 +66,8 @@ void LogSpaceMonitor::Advance(uint64_t retention_limit, uint64_t memory_bytes) {
         next_measurement_time_ = environment_.GetTime() + kMeasurementInterval;
         if (!usage.ok())
           return environment_.Log(runtime::Severity::kWarning, GetMessage(usage.status()));
+        is_log_large_ = usage->log_bytes > kLargeShare * (usage->log_bytes + usage->free_bytes) ||
+                        memory_bytes > kLargeShare * max_memory_bytes_;
         const wire::Heartbeat::LogSpace space =
             std::max(ClassifyUsage(*usage, retention_limit),
                      ClassifyShare(memory_bytes,

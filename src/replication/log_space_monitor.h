@@ -16,6 +16,8 @@ class LogSpaceMonitor {
       : environment_(environment), directory_(directory), max_memory_bytes_(max_memory_bytes) {}
 
   wire::Heartbeat::LogSpace space() const { return space_; }
+  // Whether the log or its index has half of the size at which the space is LOW.
+  bool is_log_large() const { return is_log_large_; }
   // Call it at least once in each heartbeat interval. `retention_limit` is in bytes.
   void Advance(uint64_t retention_limit, uint64_t memory_bytes);
 
@@ -24,6 +26,7 @@ class LogSpaceMonitor {
   runtime::Directory& directory_;
   const uint64_t max_memory_bytes_;
   wire::Heartbeat::LogSpace space_ = wire::Heartbeat::SUFFICIENT;
+  bool is_log_large_ = false;
   TimePoint next_measurement_time_ = kDistantPast;
 };
 

@@ -86,6 +86,17 @@ wire::Heartbeat::LogSpace PeerTracker::GetMajorityLogSpace() const {
   return levels[topology.majority() - 1];
 }
 
+bool PeerTracker::IsMajorityLogLarge() const {
+  const runtime::Topology& topology = environment_.topology();
+  size_t large_count = 0;
+  size_t small_count = 0;
+  for (const NodeId controller : topology.ListControllers()) {
+    if (IsAlive(controller))
+      ++(GetHeartbeat(controller).is_log_large() ? large_count : small_count);
+  }
+  return large_count != 0 && small_count < topology.majority();
+}
+
 void PeerTracker::CopyTimestamps(wire::Record& record) const {
   record.clear_timestamps();
   for (uint32_t index = 0; index < environment_.topology().controller_count; ++index) {

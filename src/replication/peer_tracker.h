@@ -37,6 +37,8 @@ class PeerTracker {
   // The best level that a majority of controllers has, counting only the running ones. Without such
   // a majority it is SUFFICIENT, since nothing commits anyway.
   wire::Heartbeat::LogSpace GetMajorityLogSpace() const;
+  // Whether too few of the running controllers for a majority have a log that is not large.
+  bool IsMajorityLogLarge() const;
   void CopyTimestamps(wire::Record& record) const;
 
  private:

@@ -399,6 +399,7 @@ void ControllerNode::SendHeartbeatIfDue(std::span<const runtime::SegmentKey> ope
   heartbeat.set_directory_origin(options_.history.directory_origin);
   heartbeat.set_lacks_retained_log(retained_log_repairer_.is_incomplete());
   heartbeat.set_log_space(log_space_.space());
+  heartbeat.set_is_log_large(log_space_.is_log_large());
   election_.FillHeartbeat(heartbeat);
   lineage_.FillHeartbeat(heartbeat);
   *heartbeat.mutable_failures() = environment_.MakeReport();

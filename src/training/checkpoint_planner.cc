@@ -152,6 +152,13 @@ bool CheckpointPlanner::AwaitScrub(const wire::StateId& state, const wire::Recor
   return false;
 }
 
+void CheckpointPlanner::AwaitFallbackScrub(const wire::Record& head) {
+  if (head.fallback_candidate().version() <= awaited_candidate_version_) return;
+  awaited_candidate_version_ = head.fallback_candidate().version();
+  // Only a scan that starts after the candidate was written counts, so its own state is too early.
+  awaited_scrub_version_ = std::max(awaited_scrub_version_, head.state().version());
+}
+
 bool CheckpointPlanner::IsScrubbed(const wire::Checkpoint& checkpoint) const {
   return IsHeldInEveryGroup(checkpoint, /*requires_scrub=*/true) &&
          PrecedesUnverifiedSteps(checkpoint.state());

@@ -52,6 +52,9 @@ class CheckpointPlanner {
   // Whether `state` is no later than the fallback of `head`, or PrecedesUnverifiedSteps. If not,
   // the servers scrub without pacing until they have covered it.
   bool AwaitScrub(const wire::StateId& state, const wire::Record& head);
+  // Has the servers scrub without pacing, once for each candidate for the fallback. A paced scan of
+  // a large partition takes so long that the log could fill a disk before its next trim.
+  void AwaitFallbackScrub(const wire::Record& head);
   // Forgets the checkpoints that the newest record does not name.
   void Reset();
 
@@ -96,8 +99,9 @@ class CheckpointPlanner {
   std::optional<wire::Checkpoint> fallback_candidate_;
   // State versions. The target before target_ is the parent of its increments.
   uint64_t previous_target_version_ = 0;
-  uint64_t committing_version_ = 0;     // Of the last checkpoint that FillRecord entered.
-  uint64_t awaited_scrub_version_ = 0;  // See ScrubPlan. It stays set after the wait.
+  uint64_t committing_version_ = 0;         // Of the last checkpoint that FillRecord entered.
+  uint64_t awaited_scrub_version_ = 0;      // See ScrubPlan. It stays set after the wait.
+  uint64_t awaited_candidate_version_ = 0;  // See AwaitFallbackScrub.
   std::optional<wire::Checkpoint> target_;
   TimePoint target_time_;
   Version requested_version_;

@@ -145,7 +145,9 @@ void Coordinator::Supervise() {
   if (head == nullptr) return std::get<StartupMode>(mode_).CommitFirstRecordIfReady();
   if (recovery_.Supervise(*head)) EnterMode<WaitingMode>();
   admin_.Supervise(*head);
-  if (replicas_.is_every_partition_covered() && !recovery_.is_active()) checkpoints_.Advance(*head);
+  if (!replicas_.is_every_partition_covered() || recovery_.is_active()) return;
+  checkpoints_.Advance(*head);
+  if (peers_.IsMajorityLogLarge()) checkpoints_.AwaitFallbackScrub(*head);
 }
 
 void Coordinator::HandleNewHead() {

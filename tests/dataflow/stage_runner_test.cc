@@ -17,7 +17,8 @@ namespace {
 // One partition, so that a pass has one stage.
 class RunnerFixture {
  protected:
-  explicit RunnerFixture(size_t thread_count = 1) : threads_(thread_count) {}
+  explicit RunnerFixture(size_t thread_count = 1, uint64_t min_range_work = 1)
+      : threads_(thread_count), runner_(environment_, graph_, threads_, min_range_work) {}
 
   Pass MakePass(bool is_training) const {
     PassInput input{simulation::MakeHeavyRow(graph_.settings()),
@@ -73,7 +74,7 @@ class RunnerFixture {
   const std::shared_ptr<const void> version_handle_ = std::make_shared<int>();
   std::shared_ptr<AttemptGradients> gradients_ =
       std::make_shared<AttemptGradients>(engine::GradientAccumulator(*partition_));
-  StageRunner runner_{environment_, graph_, threads_};
+  StageRunner runner_;
 };
 
 class StageRunnerTest : public RunnerFixture, public testing::Test {};
@@ -229,6 +230,36 @@ TEST_F(StageRunnerTest, AnyOrderOfRequestsCountsEachBackwardReplyAndEndsWithTheA
   runner_.DiscardExpiredTraces();
   EXPECT_TRUE(ComputeReplies().empty());
   EXPECT_EQ(version_handle_.use_count(), 1);
+}
+
+class RangeCountTest : public RunnerFixture, public testing::Test {
+ protected:
+  RangeCountTest() : RunnerFixture(/*thread_count=*/5, TaskQueue::kMinRangeWork) {}
+
+  uint32_t CountRanges(uint32_t row_count) {
+    const model::ModelSettings& settings = graph_.settings();
+    PassInput input{.parameters = model::GetInitialGlobalParameters(settings)};
+    const std::string row = simulation::MakeHeavyRow(settings).Encode();
+    for (uint32_t index = 0; index < row_count; ++index) {
+      NEUROCUT_CHECK(input.rows.AppendEncoded(row, settings.input_count()).ok());
+    }
+    input.labels.resize(row_count);
+    input.slice_row_counts = {row_count};
+    wire::StageRequest request = MakeRequest(Pass(graph_, std::move(input)), wire::TRAINING);
+    request.set_pass_id(++pass_count_);
+    SubmitRequest(std::move(request));
+    std::vector<wire::StageReply> replies;
+    while ((replies = ComputeReplies()).empty()) std::this_thread::yield();
+    return replies.front().range_count();
+  }
+
+  uint64_t pass_count_ = 0;
+};
+
+TEST_F(RangeCountTest, OnlyARequestWithSeveralSlicesOfWorkIsSplit) {
+  EXPECT_EQ(CountRanges(2000), 4);
+  EXPECT_EQ(CountRanges(40), 1);
+  EXPECT_EQ(CountRanges(2000), 4);
 }
 
 // Runs a seeded sequence of passes, in groups that are queued at the same time.

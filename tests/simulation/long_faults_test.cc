@@ -82,6 +82,32 @@ TEST(LongFaultsTest, FullLogStopsBatchesButNotScores) {
   });
 }
 
+// The servers report only the scans that were awaited, as if a paced one took for ever.
+TEST(LongFaultsTest, LargeLogIsTrimmedBeforeAPacedScanEnds) {
+  const auto scenario = [](Simulation& run) {
+    for (const NodeId controller : run.cluster.topology().ListControllers()) {
+      GetDisk(run, controller.value()).set_capacity(1'200'000);
+    }
+    uint64_t awaited_version = 0;
+    run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+      awaited_version =
+          std::max(awaited_version, message.desired_state().scrub().awaited_scrub_version());
+      if (!message.has_server_status()) return true;
+      wire::ScrubStatus& scrub = *message.mutable_server_status()->mutable_scrub();
+      scrub.set_scrubbed_checkpoint_version(
+          std::min(scrub.scrubbed_checkpoint_version(), awaited_version));
+      return true;
+    });
+    run.scheduler.RunFor(3s);
+    EXPECT_EQ(awaited_version, 0);
+    EXPECT_TRUE(run.scheduler.RunUntil(
+        [&] { return GetHead(run).is_log_full() || GetFallbackVersion(run) > 0; }, 120s));
+    EXPECT_FALSE(GetHead(run).is_log_full());
+    run.cluster.set_interceptor(nullptr);
+  };
+  RunScenario({.partition_count = 1, .replica_count = 2}, scenario, 1);
+}
+
 TEST(LongFaultsTest, LogStopsGrowingWhileTheOtherDomainIsDown) {
   for (const bool loses_all_power : {false, true}) {
     RunScenario({.partition_count = 1, .replica_count = 2}, [=](Simulation& run) {
