@@ -21,6 +21,9 @@ about that rate with `timeout_ms`, and without a reset. When the gateway's own t
 the attack. So the input that follows a stall of 200 ms or more counts as having arrived when the stall began. A shorter stall uses the burst.
 Cancellations without a deadline, such as those of hedged calls, are limited as before.
 
+On a busy machine, a client without `TCP_NODELAY` still got `GOAWAY` in 5 of 12 runs, and one with it in none. Its resets get no response, so Nagle's algorithm held the next calls
+for the 40 ms of a delayed acknowledgement, and they were only 10 ms old at their own resets. The gateway now acknowledges a reset at once: 0 of 12 runs.
+
 ## The deadline
 
 It only shortens `timeout_ms`. If it replaced the default, a channel-wide deadline of a minute would keep scores queued for that long.

@@ -80,6 +80,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     asio::post(io_context_, Guard([this] { DeliverInput(); }));
   }
 
+  void AcknowledgeInput() {
+    const int is_enabled = 1;
+    setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
+  }
+
   void CloseAfterFlush() {
     if (std::exchange(is_closing_, true)) return;
     ResumeReading();
@@ -397,6 +402,7 @@ class SocketStream final : public Stream {
   size_t GetQueuedByteCount() const override { return connection_->GetQueuedByteCount(); }
   void PauseReading() override { connection_->PauseReading(); }
   void ResumeReading() override { connection_->ResumeReading(); }
+  void AcknowledgeInput() override { connection_->AcknowledgeInput(); }
   void CloseAfterFlush() override { connection_->CloseAfterFlush(); }
   std::string GetPeerName() const override { return connection_->GetPeerName(); }
   const Address& peer_address() const override { return connection_->peer_address(); }

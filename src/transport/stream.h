@@ -97,6 +97,10 @@ class Stream {
   virtual void PauseReading() = 0;
   virtual void ResumeReading() = 0;
 
+  // Sends a delayed TCP acknowledgement now. For input that gets no response: a peer with Nagle's
+  // algorithm holds its next write back until the acknowledgement, which takes up to 40 ms.
+  virtual void AcknowledgeInput() = 0;
+
   // Sends the remaining output and the end of stream, discards input until the peer closes (a
   // reset could destroy the output), and calls on_close. The caller bounds the wait.
   virtual void CloseAfterFlush() = 0;

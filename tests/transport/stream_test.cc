@@ -60,5 +60,37 @@ TEST_P(StreamTest, RedeliversAfterPauseAndClosesAfterFlush) {
   EXPECT_TRUE(reply == std::string(kReplyBytes, 'a') + std::string(kReplyBytes, 'b'));
 }
 
+TEST(StreamAcknowledgementTest, AcknowledgeInputLeavesThePeerNoPendingBytes) {
+  boost::asio::io_context io_context;
+  const auto listener = Listener::Open(io_context, {"127.0.0.1", 0}, std::nullopt).value();
+  std::unique_ptr<Stream> server;
+  // Replies put TCP into the mode in which it delays acknowledgements.
+  const auto reply_to_question = [&](std::string_view input) {
+    if (input == "?") {
+      server->Append("!");
+      server->Flush();
+    } else {
+      server->AcknowledgeInput();
+      io_context.stop();
+    }
+    return input.size();
+  };
+  listener->Start([&](std::unique_ptr<Stream> stream) {
+    server = std::move(stream);
+    server->Start({.on_data = reply_to_question});
+  });
+  const auto client = Stream::Connect(io_context, listener->address());
+  const auto send_next = [&, count = 0](std::string_view input) mutable {
+    client->Append(++count < 20 ? "?" : ".");
+    client->Flush();
+    return input.size();
+  };
+  client->Start({.on_data = send_next});
+  client->Append("?");
+  client->Flush();
+  io_context.run_for(60s);
+  EXPECT_FALSE(client->GetTransmitState().has_pending_bytes);
+}
+
 }  // namespace
 }  // namespace neurocut::transport

@@ -50,6 +50,9 @@ class GrpcSession final : public Session {
     reset_limiter_.DetectStall(BootClock::now());
     const auto* bytes = reinterpret_cast<const uint8_t*>(input.begin());
     if (nghttp2_session_mem_recv(http2_.get(), bytes, input.size()) < 0) Close();
+    // Calls that the client holds back would reach their deadlines soon after they arrive, and
+    // their resets would count as early ones.
+    if (std::exchange(has_received_reset_, false)) stream_.AcknowledgeInput();
     WriteResponses();
     return input.size();
   }
@@ -172,6 +175,7 @@ class GrpcSession final : public Session {
       }
     }
     if (frame->hd.type == NGHTTP2_RST_STREAM) {
+      has_received_reset_ = true;
       RemoveCall(id);
       if (!reset_limiter_.AdmitReset(id, BootClock::now())) {
         SubmitLastGoaway(NGHTTP2_ENHANCE_YOUR_CALM);
@@ -324,6 +328,7 @@ class GrpcSession final : public Session {
   ResetLimiter reset_limiter_{BootClock::now(), kExpiryInterval};
   std::unique_ptr<nghttp2_session, decltype(&nghttp2_session_del)> http2_{nullptr,
                                                                           nghttp2_session_del};
+  bool has_received_reset_ = false;  // In the present input.
   bool has_first_goaway_ = false;
   bool has_last_goaway_ = false;
   bool is_closing_ = false;
