@@ -4,6 +4,7 @@
 #include <cmath>
 #include <filesystem>
 
+#include "base/thread_pool.h"
 #include "base/time.h"
 #include "model/load_network.h"
 #include "tools/evaluate/row_times.h"
@@ -176,22 +177,27 @@ StatusOr<Evaluation> EvaluateModels(const EvaluationOptions& options) {
     RETURN_IF_ERROR(AddContext(CheckRows(options, inputs.back()), name));
   }
 
-  for (ModelInput& input : inputs) {
-    const std::string& name = options.model_paths[evaluation.models.size()];
-    const NoteHandler on_note = make_note_handler(name);
+  // Steps of a few hundred rows cannot keep several cores busy, so the models run concurrently.
+  // Each has all threads, because one may take many times longer than the others.
+  evaluation.models.resize(inputs.size());
+  ThreadPool threads(std::min(inputs.size(), options.backtest.thread_count));
+  const auto run_backtest = [&](size_t index, size_t) {
+    ModelEvaluation& model = evaluation.models[index];
+    model.name = options.model_paths[index];
+    const NoteHandler on_note = make_note_handler(model.name);
     BacktestOptions backtest_options = options.backtest;
     backtest_options.on_progress = [&, note_time = BootClock::now()](uint64_t row_count) mutable {
       if (BootClock::now() - note_time < kProgressInterval) return;
       note_time = BootClock::now();
       on_note(fmt::format("Scored {} of {} rows", row_count, evaluation.times.size()));
     };
-    const std::unique_ptr<model::Network> network = std::move(input.network);
-    RowSpool spool = std::move(input.spool);
+    ModelInput input = std::move(inputs[index]);
     StatusOr<BacktestResult> result =
-        RunBacktest(*network, spool, evaluation.times, backtest_options);
-    RETURN_IF_ERROR(AddContext(result.status(), name));
-    evaluation.models.push_back({.name = name, .backtest = *std::move(result)});
-  }
+        RunBacktest(*input.network, input.spool, evaluation.times, backtest_options);
+    if (result.ok()) model.backtest = *std::move(result);
+    return AddContext(result.status(), model.name);
+  };
+  RETURN_IF_ERROR(RunFallibleTasks(threads, inputs.size(), run_backtest));
   MeasureModels(options, evaluation);
   return evaluation;
 }
