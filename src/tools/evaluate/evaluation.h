@@ -22,7 +22,7 @@ struct EvaluationOptions {
   double false_positive_rate = kDefaultFalsePositiveRate;
   std::optional<int64_t> warmup_seconds;  // By default until the time of the middle row.
   std::optional<int64_t> period_seconds;  // By default it follows from the file's time span.
-  NoteHandler on_note;  // Must be thread-safe.
+  NoteHandler on_note;                    // Must be thread-safe.
 };
 
 // The rows with the indices from `begin` to before `end`.
