@@ -15,7 +15,7 @@ from pathlib import Path
 
 import numpy as np
 import pandas as pd
-from sklearn import metrics  # type: ignore[import]
+from sklearn import metrics
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
 
