@@ -194,8 +194,9 @@ StatusOr<Evaluation> EvaluateModels(const EvaluationOptions& options) {
     ModelInput input = std::move(inputs[index]);
     StatusOr<BacktestResult> result =
         RunBacktest(*input.network, input.spool, evaluation.times, backtest_options);
-    if (result.ok()) model.backtest = *std::move(result);
-    return AddContext(result.status(), model.name);
+    if (!result.ok()) return AddContext(result.status(), model.name);
+    model.backtest = *std::move(result);
+    return OkStatus();
   };
   RETURN_IF_ERROR(RunFallibleTasks(threads, inputs.size(), run_backtest));
   MeasureModels(options, evaluation);
