@@ -13,7 +13,11 @@ beside training and refused 74% at 1x, while a server used 0.7 of its cores. A r
 | 2 | 2,242 million | 193 + 20 | 22.1 | 23.0 | 20 |
 | 3 | 2,123 million | 134 + 20 | 21.1 | 21.3 | 18 |
 
-`init` keeps the layer cut at every size that we tried from 124 to 200 servers. e6a0ecc had sliced every layer at 136.
+`init` keeps the layer cut at every size that we tried from 124 to 200 servers. e6a0ecc had sliced every layer at 136. But `--partitions 60` still did, for 180 requests
+in a pass, although the even slices lacked the default slack as well. A requested count now keeps a cut that leaves a tenth.
+
+A real server with one partition of 2.5 billion connections held 23.9 GB after loading, and 24.6 GB after a minute at 1,000 rows a second, which is more than its share of 1x.
+It wrote 50 MB in that minute, and completed a checkpoint every 10 s.
 
 ## Threads made small requests slower
 
@@ -27,7 +31,7 @@ request of one range itself, and wakes no worker for it. A fixed estimate from t
 ## The log outgrew its disk before the first trim
 
 The log is trimmed only up to a checkpoint that a scrub has covered. A paced scan of such a partition has 70,000 slices 15 ms apart, so 18 minutes, and the log must hold
-up to two scans. At 1x that is more than a controller's disk of 8 GiB, so by arithmetic batches would be refused from about the twelfth minute until the scan ended.
+up to two scans. At 1x that is more than a controller's disk of 8 GiB, so by arithmetic batches would be refused from about the 23rd minute until the second scan ended. (A row takes 110 bytes.)
 Now servers scan without pacing, once for each fallback, while the log has half of the size at which batches are refused. A faster pace at all times would cost every server CPU time,
 although most controllers have the space.
 

@@ -21,6 +21,8 @@ constexpr double kSlackFactor = 1.3;
 // A layer cut is less even than a slice of every layer, and may lower the slack to this. It still
 // covers the memory budget of a step, which is a quarter of the partition.
 constexpr double kLayerCutSlackFactor = 1.25;
+// For a requested count that leaves even equal partitions less than kSlackFactor.
+constexpr double kRequestedCutSlackFactor = 1.1;
 // Every replica applies all changes of its partition, so larger groups add little training
 // capacity.
 constexpr uint32_t kMaxMeanReplicaCount = 24;
@@ -61,11 +63,13 @@ uint32_t ChoosePartitionCount(const ModelProfile& model, uint32_t server_count,
   return min_count;
 }
 
-double ChooseSlackFactor(const ModelProfile& model, uint32_t partition_count,
-                         uint64_t server_bytes) {
+double ChooseSlackFactor(const ModelProfile& model, uint32_t partition_count, uint64_t server_bytes,
+                         bool is_requested) {
   const ModelSize size = model.GetTotalSize();
+  if (!FitsServer(size / partition_count, size, server_bytes / kSlackFactor)) {
+    return is_requested ? kRequestedCutSlackFactor : kSlackFactor;
+  }
   const bool needs_slack =
-      FitsServer(size / partition_count, size, server_bytes / kSlackFactor) &&
       !FindLayerCut(model, partition_count, server_bytes / kSlackFactor) &&
       FindLayerCut(model, partition_count, server_bytes / kLayerCutSlackFactor);
   return needs_slack ? kLayerCutSlackFactor : kSlackFactor;
@@ -133,11 +137,12 @@ StatusOr<Placement> PlanCluster(const ModelProfile& model, uint32_t server_count
     return MakeError(kInvalid, "{} partitions times {} replicas need more than the {} servers",
                      partition_count, min_replica_count, server_count);
   }
-  const double slack_factor = ChooseSlackFactor(model, partition_count, server_bytes);
+  const bool is_requested = request.partition_count || request.replica_count;
+  const double slack_factor = ChooseSlackFactor(model, partition_count, server_bytes, is_requested);
   ASSIGN_OR_RETURN(Placement placement,
                    PlanPartitions(model, partition_count, server_bytes / slack_factor));
   // An explicit choice may use up the slack.
-  const double factor = request.partition_count || request.replica_count ? 1 : slack_factor;
+  const double factor = is_requested ? 1 : slack_factor;
   const uint64_t needed_bytes = factor * EstimateLargestServerBytes(model, placement.assignment);
   if (needed_bytes > server_bytes) {
     return MakeError(kInvalid,

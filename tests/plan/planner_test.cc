@@ -213,6 +213,14 @@ TEST_F(SizingTest, FullNetworkOn136ServersIsCutByLayerWithTwoReplicas) {
   EXPECT_EQ(placement->assignment, FindLayerCut(full_, 68, 32 * kGigabyte / 1.25));
 }
 
+TEST_F(SizingTest, RequestedCountWithLittleSlackKeepsTheLayerCut) {
+  for (uint32_t partition_count = 60; partition_count <= 70; ++partition_count) {
+    const Placement placement =
+        PlanCluster(full_, 2 * partition_count, 32 * kGigabyte, {.replica_count = 2}).value();
+    EXPECT_EQ(CountPassRequests(full_, placement.assignment), partition_count);
+  }
+}
+
 // Here the parameters of one partition are the limit, and they have no slack.
 TEST_F(SizingTest, LayerCutMayCostTheThirdReplicaButNeverTheSecond) {
   EXPECT_EQ(DescribeLayout(PlanCluster(full_, 80, 64 * kGigabyte, {})), "40 x 2");
