@@ -1,8 +1,11 @@
 #include "engine/memory_repair.h"
 
 #include <algorithm>
+#include <bit>
 #include <climits>
 #include <cstring>
+#include <limits>
+#include <optional>
 
 #include "base/bytes.h"
 
@@ -30,6 +33,21 @@ bool CorrectSingleBit(std::span<char> block, uint64_t expected_hash) {
     byte = old_byte;
   }
   return false;
+}
+
+// No error of two to four bits in a line has the CRC of a single one.
+std::optional<CellLine> CorrectLine(const CellStore& store, LineIndex index) {
+  const WriteCount write_count = store.write_counts[index];
+  if (const uint32_t syndrome = store.lines[index].ComputeSyndrome(index, write_count);
+      std::has_single_bit(syndrome) && syndrome <= std::numeric_limits<WriteCount>::max()) {
+    return store.lines[index];
+  }
+  for (size_t bit = 0; bit < sizeof(CellLine) * CHAR_BIT; ++bit) {
+    CellLine line = store.lines[index];
+    std::as_writable_bytes(std::span(&line, 1))[bit / CHAR_BIT] ^= std::byte{1} << bit % CHAR_BIT;
+    if (line.ComputeSyndrome(index, write_count) == 0) return line;
+  }
+  return std::nullopt;
 }
 
 Status RepairIndices(CellStore& store) {
@@ -80,6 +98,18 @@ StatusOr<std::string> CopyLines(const CellLineReader& reader, std::span<const Li
   if (!reader.ReadLines(indices, lines)) return absl::DataLossError("a line is corrupt");
   std::string copies;
   for (const CellLine* line : lines.addresses) AppendValue(copies, *line);
+  return copies;
+}
+
+StatusOr<std::string> CorrectLines(const CellStore& store, std::span<const LineIndex> indices) {
+  std::string copies;
+  for (const LineIndex index : indices) {
+    const std::optional<CellLine> line = CorrectLine(store, index);
+    if (!line) {
+      return MakeError(StatusCode::kDataLoss, "line {} has more than a single bit error", index);
+    }
+    AppendValue(copies, *line);
+  }
   return copies;
 }
 

@@ -25,6 +25,10 @@ StatusOr<std::vector<LineIndex>> FindDamagedLines(const CellStore& store, Thread
 // be a result of FindDamagedLines, and with kDataLoss if this replica is corrupt too.
 StatusOr<std::string> CopyLines(const CellLineReader& reader, std::span<const LineIndex> indices);
 
+// The same without a peer, if each line and its write count have a single bit error. Fails with
+// kDataLoss otherwise. A lost write can resemble such an error, so the digests must confirm it.
+StatusOr<std::string> CorrectLines(const CellStore& store, std::span<const LineIndex> indices);
+
 // Overwrites the lines `indices` with `copies`, their result of CopyLines, and corrects single bit
 // errors in the indices of `store`. Fails with kDataLoss if an index has any other error.
 Status RepairStore(CellStore& store, std::span<const LineIndex> indices, std::string_view copies);

@@ -13,9 +13,12 @@ namespace {
 constexpr int kMaxSourceCount = 3;
 
 Status RepairAndVerify(engine::Partition& partition, std::span<const engine::LineIndex> indices,
-                       std::string_view copies, std::span<const model::Digest> expected_digests,
-                       size_t thread_count) {
-  RETURN_IF_ERROR(partition.RepairMemory(indices, copies));
+                       std::optional<std::string> copies,
+                       std::span<const model::Digest> expected_digests, size_t thread_count) {
+  if (!copies) {
+    ASSIGN_OR_RETURN(copies, engine::CorrectLines(partition.store(), indices));
+  }
+  RETURN_IF_ERROR(partition.RepairMemory(indices, *copies));
   ThreadPool threads(thread_count);
   const std::vector<model::Digest> digests =
       engine::ComputeRangeDigests(partition.store(), threads);
@@ -50,7 +53,7 @@ void MemoryRepairer::Start() {
       [this](auto result) {
         repair_->partition = std::move(result.first);
         if (!result.second.ok()) return Finish(result.second.status());
-        if (result.second->empty()) return StartVerification({});
+        if (result.second->empty()) return StartVerification(std::string());
         repair_->missing_lines = *std::move(result.second);
         repair_->request_time = kDistantPast;
         repair_->deadline =
@@ -66,9 +69,10 @@ TimePoint MemoryRepairer::Advance() {
   if (!repair_) return kDistantFuture;
   const TimePoint now = environment_.GetTime();
   if (now >= repair_->deadline) {
-    Finish(MakeError(StatusCode::kUnavailable, "no peer has sent the lines of version {}",
-                     repair_->state.id.version()));
-    return now;
+    environment_.Log(
+        runtime::Severity::kWarning,
+        fmt::format("no peer has sent the lines of version {}", repair_->state.id.version()));
+    StartVerification(std::nullopt);
   }
   // A request without lines only renews the lease.
   if (now >= repair_->request_time) {
@@ -92,8 +96,9 @@ void MemoryRepairer::HandleReply(wire::StateTransferReply& reply) {
   }
 }
 
-void MemoryRepairer::StartVerification(std::string copies) {
+void MemoryRepairer::StartVerification(std::optional<std::string> copies) {
   repair_->deadline = kDistantFuture;
+  const std::string_view origin = copies ? "of a peer" : "that it corrected";
   const size_t line_count = repair_->missing_lines.size();
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kCompute,
@@ -101,15 +106,16 @@ void MemoryRepairer::StartVerification(std::string copies) {
        indices = std::exchange(repair_->missing_lines, {}), copies = std::move(copies),
        digests = repair_->state.range_digests,
        thread_count = replica_.threads().thread_count()]() mutable {
-        Status status = RepairAndVerify(*partition, indices, copies, digests, thread_count);
+        Status status =
+            RepairAndVerify(*partition, indices, std::move(copies), digests, thread_count);
         return std::pair(std::move(partition), std::move(status));
       },
-      [this, line_count](auto result) {
+      [this, line_count, origin](auto result) {
         repair_->partition = std::move(result.first);
         if (result.second.ok()) {
           environment_.Log(runtime::Severity::kInfo,
-                           fmt::format("repaired version {} with {} line(s) of a peer",
-                                       repair_->state.id.version(), line_count));
+                           fmt::format("repaired version {} with {} line(s) {}",
+                                       repair_->state.id.version(), line_count, origin));
         }
         Finish(std::move(result.second));
       });

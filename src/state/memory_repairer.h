@@ -11,8 +11,9 @@
 namespace neurocut::state {
 
 // Repairs a corrupt replica in place: it replaces the lines that fail their checksums with a peer's
-// lines of the same state, and then compares every range with its committed digest. A success
-// proves that checksums covered the whole error, so that no step has used a wrong value.
+// lines of the same state, or corrects single bits if no peer sends those. It then compares every
+// range with its committed digest. A success proves that checksums covered the whole error, so that
+// no step has used a wrong value.
 class MemoryRepairer {
  public:
   // `replica` is open again if `status` is OK. Otherwise `partition` is its corrupt memory.
@@ -44,7 +45,8 @@ class MemoryRepairer {
     bool is_state_lost = false;
   };
 
-  void StartVerification(std::string copies);
+  // Without `copies`, it corrects the missing lines.
+  void StartVerification(std::optional<std::string> copies);
   void Finish(Status status);
 
   runtime::Environment& environment_;

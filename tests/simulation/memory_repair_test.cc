@@ -21,6 +21,11 @@ constexpr void (*kErrors[])(engine::CellStore&) = {
     [](engine::CellStore& store) { FlipBit(store.inputs.bytes(), 0); },
 };
 
+// No server can correct it without a peer's line.
+void FlipTwoBits(engine::CellStore& store) {
+  for (const size_t offset : {2, 6}) FlipBit(ViewBytes(GetBiasLine(store).values), offset);
+}
+
 // Returns a server that has just computed a training pass.
 NodeId FindTrainer(Simulation& run) {
   std::optional<NodeId> trainer;
@@ -84,16 +89,40 @@ TEST(SlowRepairTest, PeersKeepTheStateAndTheFallbackWaits) {
               MakeSmallDenseModel);
 }
 
-// A repair needs the lines of the server's own version, which its peers drop during the pause.
+// The parameter is an index in kErrors.
+class OutdatedReplicaRepairTest : public testing::TestWithParam<size_t> {};
+
+// The peers drop the server's version during the pause.
+TEST_P(OutdatedReplicaRepairTest, SingleBitErrorNeedsNoReplay) {
+  const auto scenario = [](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    const NodeId server = FindTrainer(run);
+    const Duration pause_duration = run.cluster.tuning().storage.state_retention_duration + 2s;
+    run.cluster.Pause(server, pause_duration);
+    kErrors[GetParam()](GetStore(run.cluster, server));
+    run.scheduler.RunFor(pause_duration + 6s);
+    run.ExpectHealth();
+    EXPECT_EQ(log.CountLines("1 line(s) that it corrected"), 1);
+    for (const auto text : {kDiscardMessage, kSuspicionMessage, kRecoveryMessage}) {
+      EXPECT_EQ(log.CountLines(text), 0) << text;
+    }
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+  };
+  RunScenario({.partition_count = 1, .checkpoint_interval = 60s}, scenario, 1, MakeSmallDenseModel);
+}
+
+INSTANTIATE_TEST_SUITE_P(Errors, OutdatedReplicaRepairTest, testing::Values(0, 1, 2));
+
+// This repair needs the lines of the server's own version, which its peers drop during the pause.
 // This test expects that known issue, and fails once the error causes no replay or refused score.
-TEST(KnownIssueTest, MemoryErrorOnAPausedTrainerCausesAReplay) {
+TEST(KnownIssueTest, MultiBitErrorOnAPausedTrainerCausesAReplay) {
   const auto scenario = [](Simulation& run) {
     const LogRecorder log(run.cluster);
     run.scheduler.RunFor(30s);  // Lengthens the replay, so that waiting scores time out.
     const NodeId server = FindTrainer(run);
     const Duration pause_duration = run.cluster.tuning().storage.state_retention_duration + 2s;
     run.cluster.Pause(server, pause_duration);
-    kErrors[0](GetStore(run.cluster, server));
+    FlipTwoBits(GetStore(run.cluster, server));
     run.scheduler.RunFor(pause_duration);
     EXPECT_EQ(run.clients.TakeCounters().refused_score_count, 0);
     run.scheduler.RunFor(10s);
@@ -118,7 +147,7 @@ TEST_P(FailedRepairTest, ReplicaIsReplaced) {
       message.mutable_state_transfer_reply()->mutable_lines()->end()[-4] ^= 1;
       return GetParam();
     });
-    kErrors[0](GetStore(run.cluster, NodeId(2)));
+    FlipTwoBits(GetStore(run.cluster, NodeId(2)));
     run.scheduler.RunFor(5s);
     run.ExpectHealth();
     EXPECT_EQ(log.CountLines(kRepairMessage), 0);
