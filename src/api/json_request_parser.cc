@@ -10,6 +10,7 @@
 #include "api/file_rows_parser.h"
 #include "api/http/json_reader.h"
 #include "api/request_builder.h"
+#include "model/sample_weights.h"
 #include "model/timestamps.h"
 #include "runtime/producer_metadata.h"
 
@@ -58,6 +59,17 @@ Status ReadLabel(JsonValue& value, std::string& labels) {
     return MakeError(StatusCode::kInvalidArgument, "a label must be 0 or 1");
   }
   labels.push_back(is_positive ? 1 : 0);
+  return OkStatus();
+}
+
+Status ReadWeight(JsonValue& value, std::vector<float>& weights) {
+  if (weights.size() == model::kMaxRowsPerRequest) {
+    return MakeError(StatusCode::kOutOfRange, "the request exceeds the limit of {} rows",
+                     model::kMaxRowsPerRequest);
+  }
+  const std::string_view token = GetToken(value);
+  const std::optional<double> number = ParseFiniteNumber(IsJsonNumber(token) ? token : "");
+  ASSIGN_OR_RETURN(weights.emplace_back(), model::ConvertSampleWeight(number.value_or(NAN)));
   return OkStatus();
 }
 
@@ -123,6 +135,10 @@ class OnDemandParser final : public JsonRequestParser {
       if (key == "labels") {
         std::string& labels = parameters.labels.emplace();
         return ReadArray(value, key, [&](JsonValue& label) { return ReadLabel(label, labels); });
+      }
+      if (key == "weights") {
+        std::vector<float>& weights = parameters.weights.emplace();
+        return ReadArray(value, key, [&](JsonValue& item) { return ReadWeight(item, weights); });
       }
       if (key == "producer_id") return ReadProducerId(value, parameters.producer_id.emplace());
       if (key == "file_rows") return ReadScalarText(value, file_rows);

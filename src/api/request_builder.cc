@@ -195,6 +195,10 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
     return MakeError(StatusCode::kInvalidArgument, "the request has {} rows but {} labels",
                      row_count(), parameters.labels->size());
   }
+  if (parameters.weights && parameters.weights->size() != row_count()) {
+    return MakeError(StatusCode::kInvalidArgument, "the request has {} rows but {} weights",
+                     row_count(), parameters.weights->size());
+  }
   if (parameters.max_step_rows == 0 || parameters.max_step_rows > model::kMaxRowsPerStep) {
     return MakeError(StatusCode::kInvalidArgument, "max_step_rows must be from 1 to {}",
                      model::kMaxRowsPerStep);
@@ -206,6 +210,10 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
   request.max_step_rows = parameters.max_step_rows.value_or(0);
   request.last_sequence = parameters.last_sequence;
   request.no_rollback_after = parameters.no_rollback_after;
+  // Weights that are all 1 are the same content as none.
+  if (parameters.weights && std::ranges::count(*parameters.weights, 1.0F) != row_count()) {
+    request.weights = *std::move(parameters.weights);
+  }
   if (!has_raw_inputs_) request.field_value_hash = field_value_hash_;
   return request;
 }

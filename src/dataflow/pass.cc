@@ -6,6 +6,7 @@
 
 #include "dataflow/layer_table.h"
 #include "dataflow/pass_payloads.h"
+#include "model/sample_weights.h"
 #include "model/update_rules.h"
 
 namespace neurocut::dataflow {
@@ -226,7 +227,9 @@ void Pass::State::ComputeOutputErrors() {
                                                  input.rows, begin, end);
     for (uint32_t row = begin; row < end; ++row) {
       const bool label = input.labels[row] != 0;
-      const auto errors = error_rule.ComputeErrors(result.rows[row].logit, label);
+      const auto errors = error_rule.ComputeErrors(
+          result.rows[row].logit, label, model::GetSampleWeight(input.sample_weights, row));
+      step.extra_weights[label] += errors.extra_weight;
       step.label_errors[label] += errors.absolute_error;
       output_errors[row] = errors.output_error;
       step.output_bias_gradient += errors.output_bias_gradient;

@@ -28,6 +28,7 @@ struct PassInput {
   // Training only: one label for each row, and the rows as consecutive slices. A slice with a row
   // over the work limit is rejected, and adds nothing to any gradient.
   std::vector<uint8_t> labels;
+  std::vector<float> sample_weights;  // See model/sample_weights.h.
   std::vector<uint32_t> slice_row_counts;
   std::optional<float> output_bias_rate;  // Of the step. If absent, that of the model.
   model::LabelWeights label_weights = model::kFullLabelWeights;

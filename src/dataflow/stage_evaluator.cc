@@ -9,6 +9,7 @@
 
 #include "dataflow/payload_columns.h"
 #include "dataflow/range_evaluator.h"
+#include "model/sample_weights.h"
 
 namespace neurocut::dataflow {
 namespace {
@@ -220,7 +221,7 @@ bool StageEvaluator::State::ReadBackwardRequest(ByteReader reader) {
   stage.output_errors.resize(stage.header.row_count);
   for (float& error : stage.output_errors) {
     error = reader.ReadValue<float>();
-    if (!(std::abs(error) <= 1)) return false;
+    if (!(std::abs(error) <= model::kMaxSampleWeight)) return false;
   }
   if (stage.header.stage_index > 0) stage.source_error_sums.resize(stage.source_count);
   for (RangeEvaluator& range : ranges) range.StartBackward();

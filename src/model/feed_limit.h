@@ -42,9 +42,9 @@ struct FeedLimit {
 // does not depend on that refusal.
 bool IsExcessiveFeed(LabelRowCounts row_counts, bool label, uint64_t available_rows);
 
-// Sums over the applied rows of one step.
+// Sums over the applied rows of one step. Each row counts with its sample weight.
 struct StepLabels {
-  LabelRowCounts row_counts{};
+  std::array<double, 2> row_counts{};
   LabelErrors errors{};
 };
 

@@ -1,6 +1,7 @@
 // The parameters of a version that belong to no neuron.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -25,6 +26,10 @@ struct StepTotals {
   std::vector<uint64_t> active_counts;  // One for each layer; the input layer's is not used.
   RowWeights row_weights;               // The sum of ComputeRowWeights.
   LabelErrors label_errors{};
+  std::array<Fixed, 2> extra_weights{};  // By label: the sum of each row's sample weight less 1.
+
+  // Requires that `row_counts`, by label, add up to row_count.
+  StepLabels WeighLabels(LabelRowCounts row_counts) const;
 };
 
 GlobalParameters GetInitialGlobalParameters(const ModelSettings& settings);

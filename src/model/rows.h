@@ -84,6 +84,7 @@ StatusOr<std::vector<EncodedRows>> SplitEncodedRows(std::string_view bytes, uint
 struct LabelledRows {
   RowBatch rows;
   std::vector<uint8_t> labels;  // 0 or 1 for each row.
+  std::vector<float> weights;   // See model/sample_weights.h.
 };
 
 }  // namespace neurocut::model

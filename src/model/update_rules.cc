@@ -37,25 +37,27 @@ OutputErrorRule::OutputErrorRule(const ModelSettings& settings, AdagradParameter
                        : 1),
       label_weights_(label_weights) {}
 
-OutputErrorRule::RowErrors OutputErrorRule::ComputeErrors(float logit, bool label) const {
+OutputErrorRule::RowErrors OutputErrorRule::ComputeErrors(float logit, bool label,
+                                                          float sample_weight) const {
   const float error = ComputeOutputError(logit, label);
   const float bias_error = has_base_rate_bias_ ? base_rate_ - (label ? 1.0F : 0.0F) : error;
-  const float weight = label_weights_[label];
-  return {error * error_scale_ * weight, ToFixed(bias_error * weight), ToFixed(std::abs(error))};
+  const float weight = label_weights_[label] * sample_weight;
+  return {error * error_scale_ * weight, ToFixed(bias_error * weight),
+          ToFixed(std::abs(error) * sample_weight), ToFixed(sample_weight) - ToFixed(1)};
 }
 
 AdagradParameter UpdateOutputBias(const ModelSettings& settings, AdagradParameter output_bias,
-                                  Fixed gradient, uint64_t row_count) {
+                                  Fixed gradient, double row_count) {
   if (!settings.has_base_rate_bias) {
     return ApplyAdagrad(output_bias, gradient, settings.output_bias_rate);
   }
-  if (!IsBaseRateTracked(settings, settings.output_bias_rate)) return output_bias;
+  if (row_count == 0 || !IsBaseRateTracked(settings, settings.output_bias_rate)) return output_bias;
   const double old_rate = ComputeScore(output_bias.value);
   const double variance = old_rate * (1 - old_rate);
   const double old_row_count = output_bias.square_sum * variance > kBaseRateWindow
                                    ? kBaseRateWindow / variance
                                    : output_bias.square_sum;
-  const double new_row_count = old_row_count + static_cast<double>(row_count);
+  const double new_row_count = old_row_count + row_count;
   // The initial rate counts as one row, so that the rate is never 0 or 1.
   const double rate = old_rate - static_cast<double>(gradient) * 0x1p-32 / (new_row_count + 1);
   return {ComputeLogOdds(rate), static_cast<float>(new_row_count)};

@@ -76,7 +76,8 @@ class OutputErrorRule {
   struct RowErrors {
     float output_error = 0;  // To backpropagate.
     Fixed output_bias_gradient = 0;
-    Fixed absolute_error = 0;  // The distance of the score from the label, without any weight.
+    Fixed absolute_error = 0;  // The distance of the score from the label, without LabelWeights.
+    Fixed extra_weight = 0;    // The sample weight less 1.
   };
 
   // `output_bias` is that of the version that the step evaluates. The step's `output_bias_rate`, if
@@ -85,7 +86,7 @@ class OutputErrorRule {
                   std::optional<float> output_bias_rate = std::nullopt,
                   LabelWeights label_weights = kFullLabelWeights);
 
-  RowErrors ComputeErrors(float logit, bool label) const;
+  RowErrors ComputeErrors(float logit, bool label, float sample_weight = 1) const;
 
  private:
   bool has_base_rate_bias_;
@@ -94,8 +95,9 @@ class OutputErrorRule {
   LabelWeights label_weights_;
 };
 
-// `gradient` sums RowErrors::output_bias_gradient over the step's `row_count` rows.
+// `gradient` sums RowErrors::output_bias_gradient over the step's rows, and `row_count` their
+// sample weights.
 AdagradParameter UpdateOutputBias(const ModelSettings& settings, AdagradParameter output_bias,
-                                  Fixed gradient, uint64_t row_count);
+                                  Fixed gradient, double row_count);
 
 }  // namespace neurocut::model

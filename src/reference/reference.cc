@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "model/sample_weights.h"
 #include "model/update_rules.h"
 
 namespace neurocut::reference {
@@ -174,7 +175,6 @@ ReferenceStepResult Reference::ApplyStep(std::span<const model::LabelledRows> ba
   };
   if (!ComputeGradients(batches, weights, result)) recompute_gradients();
   const model::StepLabels labels = SumLabels(batches, result);
-  result.totals.label_errors = labels.errors;
   if (!label_weights_) {
     const model::FeedLimit& limit = state_.settings.guards.feed_limit;
     weights = feed_usage_.ChooseWeights(limit, labels);
@@ -226,17 +226,19 @@ ReferenceStepResult Reference::ReplayStep(std::span<const model::LabelledRows> b
 }
 
 model::StepLabels Reference::SumLabels(std::span<const model::LabelledRows> batches,
-                                       const ReferenceStepResult& result) const {
-  model::StepLabels labels;
+                                       ReferenceStepResult& result) const {
+  model::LabelRowCounts row_counts{};
   for (size_t index = 0; index < batches.size(); ++index) {
     if (result.batches[index].is_rejected) continue;
-    for (const uint8_t label : batches[index].labels) ++labels.row_counts[label != 0];
+    for (const uint8_t label : batches[index].labels) ++row_counts[label != 0];
   }
   for (const Worker& worker : workers_) {
-    for (const bool label : {false, true})
-      labels.errors[label] += worker.totals.label_errors[label];
+    for (const bool label : {false, true}) {
+      result.totals.label_errors[label] += worker.totals.label_errors[label];
+      result.totals.extra_weights[label] += worker.totals.extra_weights[label];
+    }
   }
-  return labels;
+  return result.totals.WeighLabels(row_counts);
 }
 
 bool Reference::ComputeGradients(std::span<const model::LabelledRows> batches,
@@ -271,8 +273,9 @@ bool Reference::ComputeGradients(std::span<const model::LabelledRows> batches,
     const ReferenceRowResult row = worker.evaluator.RunForward(batch.rows.GetRow(row_index));
     result.batches[batch_index].rows[row_index] = row;
     if (row.is_over_work_limit) return;
-    worker.evaluator.RunBackward(error_rule, batch.labels[row_index] != 0, worker.pending_terms,
-                                 worker.totals);
+    worker.evaluator.RunBackward(error_rule, batch.labels[row_index] != 0,
+                                 model::GetSampleWeight(batch.weights, row_index),
+                                 worker.pending_terms, worker.totals);
     if (worker.pending_terms.neurons.size() + worker.pending_terms.connections.size() >=
         kMaxPendingTermCount) {
       MoveToShards(worker.pending_terms, std::span(worker.shards).first(shard_count_));

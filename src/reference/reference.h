@@ -102,8 +102,9 @@ class Reference {
   bool ComputeGradients(std::span<const model::LabelledRows> batches, model::LabelWeights weights,
                         ReferenceStepResult& result);
   // Of the rows that ComputeGradients has evaluated.
+  // Also sets the label_errors and extra_weights of `result`.
   model::StepLabels SumLabels(std::span<const model::LabelledRows> batches,
-                              const ReferenceStepResult& result) const;
+                              ReferenceStepResult& result) const;
   // Both consume the shard's terms in all workers. `scratch` is the calling thread's worker.
   void UpdateNeurons(size_t shard_index, Worker& scratch, ShardUpdate& update);
   void UpdateConnections(size_t shard_index, Worker& scratch, ShardUpdate& update);

@@ -122,9 +122,10 @@ void RowEvaluator::LimitLayer(size_t layer_index, size_t active_begin) {
 }
 
 void RowEvaluator::RunBackward(const model::OutputErrorRule& error_rule, bool label,
-                               GradientTerms& terms, ReferenceTotals& totals) {
-  const auto [output_error, output_bias_gradient, absolute_error] =
-      error_rule.ComputeErrors(result_.logit, label);
+                               float sample_weight, GradientTerms& terms, ReferenceTotals& totals) {
+  const auto [output_error, output_bias_gradient, absolute_error, extra_weight] =
+      error_rule.ComputeErrors(result_.logit, label, sample_weight);
+  totals.extra_weights[label] += extra_weight;
   ++totals.row_count;
   totals.label_errors[label] += absolute_error;
   totals.output_bias_gradient += output_bias_gradient;

@@ -81,8 +81,8 @@ class RowEvaluator {
 
   // Backpropagates the row of the last RunForward, which must be within the work limit. Appends to
   // `terms` and adds to `totals`, whose active_counts must have one element for each layer.
-  void RunBackward(const model::OutputErrorRule& error_rule, bool label, GradientTerms& terms,
-                   ReferenceTotals& totals);
+  void RunBackward(const model::OutputErrorRule& error_rule, bool label, float sample_weight,
+                   GradientTerms& terms, ReferenceTotals& totals);
 
  private:
   struct ActiveNeuron {

@@ -49,17 +49,23 @@ bool RowReader::IsDecoded(const wire::BatchSlice& slice) const {
 
 wire::RowReadReply::Rows RowReader::ExtractSlice(const wire::Batch& batch,
                                                  const wire::BatchSlice& slice) {
-  if (model::RowBatch rows; slice.row_count() != batch.labels().size() &&
-                            rows.AppendEncoded(batch.rows(), input_neuron_count_).ok() &&
-                            rows.row_count() == batch.labels().size()) {
-    decoded_batch_ = {runtime::GetSegmentKey(slice.segment()), slice.position(), batch.labels(),
-                      std::move(rows)};
+  if (model::RowBatch rows;
+      slice.row_count() != batch.labels().size() &&
+      rows.AppendEncoded(batch.rows(), input_neuron_count_).ok() &&
+      rows.row_count() == batch.labels().size() &&
+      (batch.weights().empty() || std::cmp_equal(batch.weights_size(), rows.row_count()))) {
+    decoded_batch_ = {runtime::GetSegmentKey(slice.segment()),
+                      slice.position(),
+                      batch.labels(),
+                      std::move(rows),
+                      {batch.weights().begin(), batch.weights().end()}};
     return EncodeDecodedSlice(slice);
   }
   // The router reports a malformed batch.
   wire::RowReadReply::Rows output;
   output.set_rows(batch.rows());
   output.set_labels(batch.labels());
+  *output.mutable_weights() = batch.weights();
   return output;
 }
 
@@ -68,6 +74,10 @@ wire::RowReadReply::Rows RowReader::EncodeDecodedSlice(const wire::BatchSlice& s
   if (uint64_t{slice.row_begin()} + slice.row_count() <= decoded_batch_->labels.size()) {
     output.set_rows(decoded_batch_->rows.CopyRows(slice.row_begin(), slice.row_count()).Encode());
     output.set_labels(decoded_batch_->labels.substr(slice.row_begin(), slice.row_count()));
+    if (!decoded_batch_->weights.empty()) {
+      const auto begin = decoded_batch_->weights.begin() + slice.row_begin();
+      output.mutable_weights()->Assign(begin, begin + slice.row_count());
+    }
   }
   return output;
 }

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "model/rows.h"
 #include "replication/log_replica.h"
@@ -25,6 +26,7 @@ class RowReader {
     uint32_t position = 0;
     std::string labels;
     model::RowBatch rows;
+    std::vector<float> weights;  // None, or one for each row.
   };
 
   // These run in disk jobs, so that decoding a large batch delays no version read.

@@ -69,7 +69,10 @@ struct ScoreReply {
 
 struct TrainRequest {
   // What the batch is charged to the byte limits, beyond a constant for it and for each row.
-  size_t CountBytes() const { return rows.size() + (file_rows ? file_rows->ByteSizeLong() : 0); }
+  size_t CountBytes() const {
+    return rows.size() + sizeof(float) * weights.size() +
+           (file_rows ? file_rows->ByteSizeLong() : 0);
+  }
 
   std::string producer_id;
   uint64_t sequence = 0;
@@ -86,6 +89,7 @@ struct TrainRequest {
   // See wire::Batch. With a last_sequence, `rows` and `labels` may be empty.
   std::optional<uint64_t> last_sequence;
   std::optional<uint64_t> no_rollback_after;
+  std::vector<float> weights;  // As in wire::Batch.
 };
 
 struct TrainReply {

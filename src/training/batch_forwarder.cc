@@ -123,11 +123,12 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   entry.submission.set_request_id(request_id);
   entry.submission.set_returns_logits(request.return_logits);
   entry.submission.set_max_step_rows(request.max_step_rows);
-  *entry.submission.mutable_label_runs() = SummarizeLabels(request.labels);
+  *entry.submission.mutable_label_runs() = SummarizeLabels(request.labels, request.weights);
   wire::Batch& batch = entry.batch;
   entry.byte_count = byte_count;
   byte_count_ += byte_count;
   uint64_t encoded_hash = HashBytes(request.rows, HashBytes(request.labels));
+  if (!request.weights.empty()) encoded_hash = HashBytes(ViewBytes(request.weights), encoded_hash);
   if (request.last_sequence > request.sequence) {
     encoded_hash = HashBytes(ViewBytes(std::array{*request.last_sequence}), encoded_hash);
   }
@@ -145,6 +146,7 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   if (request.file_rows) *batch.mutable_file_rows() = *std::move(request.file_rows);
   batch.set_rows(std::move(request.rows));
   batch.set_labels(std::move(request.labels));
+  batch.mutable_weights()->Assign(request.weights.begin(), request.weights.end());
   *entry.submission.mutable_batch() = storage::CopyWithoutRows(batch);
   unwritten_request_ids_.push_back(request_id);
   next_scan_time_ = std::min(next_scan_time_, entry.deadline);

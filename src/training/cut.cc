@@ -29,6 +29,8 @@ void Cut::AddExecution(const PassPlan& slices, const wire::PassReport& report, b
   totals.output_bias_gradient += report.totals().output_bias_gradient();
   totals.label_errors[0] += report.totals().negative_error();
   totals.label_errors[1] += report.totals().positive_error();
+  totals.extra_weights[0] += report.totals().negative_extra_weight();
+  totals.extra_weights[1] += report.totals().positive_extra_weight();
   totals.row_weights += {report.totals().lower_row_weight(), report.totals().upper_row_weight()};
   std::ranges::transform(totals.active_counts, report.totals().active_counts(),
                          totals.active_counts.begin(), std::plus());

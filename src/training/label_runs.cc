@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "model/sample_weights.h"
 #include "runtime/guards.h"
 
 namespace neurocut::training {
@@ -14,7 +15,7 @@ model::LabelRowCounts GetRowCounts(const LoggedBatch& batch) {
 
 }  // namespace
 
-wire::LabelRunSummary SummarizeLabels(std::string_view labels) {
+wire::LabelRunSummary SummarizeLabels(std::string_view labels, std::span<const float> weights) {
   wire::LabelRunSummary summary;
   std::array<uint32_t, 2> longest_runs{};
   model::LabelRun run;
@@ -29,8 +30,9 @@ wire::LabelRunSummary SummarizeLabels(std::string_view labels) {
   }
   summary.set_longest_negative_run(longest_runs[0]);
   summary.set_longest_positive_run(longest_runs[1]);
-  summary.set_negative_row_count(std::ranges::count(labels, 0));
-  summary.set_positive_row_count(labels.size() - summary.negative_row_count());
+  const model::LabelRowCounts row_counts = model::CountWeightedRows(labels, weights);
+  summary.set_negative_row_count(row_counts[0]);
+  summary.set_positive_row_count(row_counts[1]);
   return summary;
 }
 

@@ -17,8 +17,8 @@ namespace neurocut::training {
 // How long a batch waits for a run to end. Far below the timeout of a training request.
 inline constexpr Duration kMaxLabelRunDelay = 1s;
 
-// `labels` has one byte, 0 or 1, for each row.
-wire::LabelRunSummary SummarizeLabels(std::string_view labels);
+// `labels` has one byte, 0 or 1, for each row. `weights` is as in model/sample_weights.h.
+wire::LabelRunSummary SummarizeLabels(std::string_view labels, std::span<const float> weights = {});
 
 // Returns the run after a step that follows `run`. Rejected batches do not count.
 model::LabelRun ExtendLabelRun(model::LabelRun run, std::span<const LoggedBatch> batches);

@@ -40,7 +40,7 @@ model::StepLabels StepSummary::SumLabels() const {
   for (const wire::LabelCounts& counts : std::views::values(producers)) {
     positive_count += counts.positive_count();
   }
-  return {{totals.row_count - positive_count, positive_count}, totals.label_errors};
+  return totals.WeighLabels({totals.row_count - positive_count, positive_count});
 }
 
 std::vector<runtime::SegmentKey> ListSegments(std::span<const LoggedBatch> batches) {

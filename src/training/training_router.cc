@@ -6,6 +6,7 @@
 
 #include "dataflow/work_estimator.h"
 #include "dataflow/work_limit.h"
+#include "model/sample_weights.h"
 #include "runtime/guards.h"
 #include "runtime/identifiers.h"
 #include "runtime/record_parameters.h"
@@ -46,6 +47,8 @@ void SetTotals(const model::StepTotals& totals, wire::PassReport::Totals& messag
   message.set_upper_row_weight(totals.row_weights.upper);
   message.set_negative_error(totals.label_errors[0]);
   message.set_positive_error(totals.label_errors[1]);
+  message.set_negative_extra_weight(totals.extra_weights[0]);
+  message.set_positive_extra_weight(totals.extra_weights[1]);
 }
 
 wire::PassReport MakeFailureReport(const dataflow::PassFailure& failure) {
@@ -151,6 +154,8 @@ Status TrainingRouter::StartPass(Job& job) {
   if (base_.has_rates()) input.output_bias_rate = base_.rates().output_bias_rate();
   for (int index = 0; const wire::RowReadReply::Rows& slice : job.slices) {
     RETURN_IF_ERROR(input.rows.AppendEncoded(slice.rows(), settings.input_count()));
+    RETURN_IF_ERROR(model::AppendStoredWeights(slice.weights(), input.labels.size(),
+                                               input.rows.row_count(), input.sample_weights));
     input.labels.insert(input.labels.end(), slice.labels().begin(), slice.labels().end());
     input.slice_row_counts.push_back(job.plan.slices(index++).row_count());
     if (input.labels.size() != input.rows.row_count() ||

@@ -83,6 +83,10 @@ def apply_packed_adagrad(weight, fixed_gradient, rate, decay):
     return convert_bits_to_float32((get_float32_bits(value) + 128) & ~255 | packed_sum)
 
 
+def convert_to_row_count(sample_weights):
+    return sum(map(convert_to_fixed, sample_weights)) / FIXED_SCALE
+
+
 def update_base_rate(bias, old_row_count, fixed_gradient, row_count):
     """Returns the new output bias and the new row count."""
     rate = compute_sigmoid(bias)

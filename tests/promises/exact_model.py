@@ -18,6 +18,7 @@ from exact_arithmetic import (
     compute_sigmoid,
     convert_to_fixed,
     convert_to_float32,
+    convert_to_row_count,
     get_float32_bits,
     hash_parameter,
     regulate_threshold,
@@ -154,13 +155,14 @@ class ExactModel:
                     sums[target] += weight * activation
         return 1 / (1 + math.exp(-logit))
 
-    def apply_step(self, evaluations, labels):
+    def apply_step(self, evaluations, labels, weights=None):
         """`evaluations` are those of the step's rows at the current version."""
         gradients, active_counts = Counter(), Counter()
-        for evaluation, label in zip(evaluations, labels, strict=True):
-            self._add_gradients(evaluation, label, gradients)
+        weights = weights or [1] * len(labels)
+        for evaluation, label, weight in zip(evaluations, labels, weights, strict=True):
+            self._add_gradients(evaluation, label, weight, gradients)
             active_counts.update(evaluation.active_counts)
-        self._update_output_bias(gradients.pop((OUTPUT_BIAS, 0), 0), labels)
+        self._update_output_bias(gradients.pop((OUTPUT_BIAS, 0), 0), labels, weights)
         for key, gradient in gradients.items():
             self._apply_gradient(key, gradient)
         row_weights = self._compute_row_weights(evaluations)
@@ -199,12 +201,13 @@ class ExactModel:
         ]
         return compute_row_weights(input_masses, self._network["inputs_per_row"])
 
-    def _add_gradients(self, evaluation, label, gradients):
+    def _add_gradients(self, evaluation, label, weight, gradients):
         output_error = round_to_float32(evaluation.score - label)
-        gradients[OUTPUT_BIAS, 0] += convert_to_fixed(output_error)
+        gradients[OUTPUT_BIAS, 0] += convert_to_fixed(round_to_float32(output_error * weight))
         if self._training.get("base_rate_bias") and self._training["output_bias_rate"] > 0:
             scale = min(max(self._parameters[OUTPUT_BIAS][1] / 64, 2**-12), 1)
             output_error = round_to_float32(output_error * scale)
+        output_error = round_to_float32(output_error * weight)
         errors = {}
         for neuron, activation in reversed(evaluation.activations.items()):
             edges = [((OUTPUT_WEIGHT, neuron), output_error)]
@@ -219,17 +222,18 @@ class ExactModel:
                 errors[neuron] = clamp_magnitude(convert_to_float32(error_sum), MAX_ERROR)
                 gradients[BIAS, neuron] += convert_to_fixed(errors[neuron])
 
-    def _update_output_bias(self, gradient, labels):
+    def _update_output_bias(self, gradient, labels, weights):
         bias, square_sum = self._parameters[OUTPUT_BIAS][0], self._parameters[OUTPUT_BIAS][1]
         rate = self._training["output_bias_rate"]
         if not self._training.get("base_rate_bias"):
             bias, square_sum = apply_adagrad(bias, square_sum, gradient, rate, decay=0)
-        elif labels and rate > 0:
+        elif (row_count := convert_to_row_count(weights)) > 0 and rate > 0:
             base_rate = compute_sigmoid(bias)
             gradient = sum(
-                convert_to_fixed(round_to_float32(base_rate - label)) for label in labels
+                convert_to_fixed(round_to_float32(round_to_float32(base_rate - label) * weight))
+                for label, weight in zip(labels, weights, strict=True)
             )
-            bias, square_sum = update_base_rate(bias, square_sum, gradient, len(labels))
+            bias, square_sum = update_base_rate(bias, square_sum, gradient, row_count)
         self._set_parameter((OUTPUT_BIAS, 0), bias)
         self._set_parameter((OUTPUT_BIAS, 1), square_sum)
 

@@ -21,8 +21,9 @@ class FeedWeightTest : public testing::Test {
   double ApplyStep(uint64_t negative_count, uint64_t positive_count) {
     const double negative_error = GetScore() * static_cast<double>(negative_count);
     const double positive_error = (1 - GetScore()) * static_cast<double>(positive_count);
-    const model::StepLabels step{{negative_count, positive_count},
-                                 {model::ToFixed(negative_error), model::ToFixed(positive_error)}};
+    const model::StepLabels step{
+        {static_cast<double>(negative_count), static_cast<double>(positive_count)},
+        {model::ToFixed(negative_error), model::ToFixed(positive_error)}};
     const model::LabelWeights weights = usage_.ChooseWeights(kLimit, step);
     EXPECT_TRUE(std::ranges::min(weights) >= 0 && std::ranges::max(weights) == 1);
     usage_.AddStep(kLimit, step, weights);

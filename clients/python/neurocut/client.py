@@ -12,7 +12,7 @@ from urllib.parse import quote
 from neurocut.errors import ClusterChangedWarning, NeurocutError
 from neurocut.gateway_pool import GatewayPool
 from neurocut.hedging import DEFAULT_MAX_HEDGE_SHARE, MAX_HEDGED_ROW_COUNT, HedgePolicy
-from neurocut.rows import Row, Rows, convert_value, encode_rows, iterate_rows
+from neurocut.rows import Row, Rows, convert_value, convert_weights, encode_rows, iterate_rows
 from neurocut.transport import Gateway
 
 DEFAULT_URL = "http://127.0.0.1:8470"
@@ -176,11 +176,14 @@ class Client:
         rows: Rows,
         labels: Iterable[object],
         *,
+        weights: Iterable[object] | None = None,
         last_sequence: int | None = None,
         no_rollback_after: int | None = None,
         return_scores: bool = False,
     ) -> Acknowledgement:
         """Applies up to 10,000 rows with labels 0 or 1. Repeating the same call is always safe.
+
+        Each of `weights`, from 0 to 1024, multiplies its row's loss.
 
         If `sequence` is already applied, it raises "batch_conflict" for other content,
         "batch_content_unknown" if the cluster can no longer compare the content, and
@@ -197,6 +200,8 @@ class Client:
             "labels": [convert_value("labels", label) for label in labels],
             "return_scores": return_scores,
         }
+        if weights is not None:
+            body["weights"] = convert_weights(weights)
         options = {"last_sequence": last_sequence, "no_rollback_after": no_rollback_after}
         body |= {
             key: convert_value(key, value) for key, value in options.items() if value is not None

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from neurocut.client import Acknowledgement, Client, encode_json
 from neurocut.errors import NeurocutError
-from neurocut.rows import Rows, convert_value, encode_rows
+from neurocut.rows import Rows, convert_value, convert_weights, encode_rows
 
 # Resending the batch cannot resolve its outcome after these. Should an earlier attempt still be
 # applied, the cluster refuses other content for its sequence.
@@ -42,7 +42,12 @@ class Producer:
         return self._next_sequence
 
     def send_batch(
-        self, rows: Rows, labels: Iterable[object], *, return_scores: bool = False
+        self,
+        rows: Rows,
+        labels: Iterable[object],
+        *,
+        weights: Iterable[object] | None = None,
+        return_scores: bool = False,
     ) -> Acknowledgement:
         """Applies the next batch. An exception leaves `next_sequence` as it was.
 
@@ -52,7 +57,8 @@ class Producer:
         """
         row_list = list(self._client.iterate_rows(rows))
         label_list = [convert_value("labels", label) for label in labels]
-        content = encode_json([encode_rows(row_list), label_list])
+        weight_list = None if weights is None else convert_weights(weights)
+        content = encode_json([encode_rows(row_list), label_list, weight_list])
         previous_content = self._unconfirmed_content
         if previous_content not in (None, content):
             raise ValueError(
@@ -69,6 +75,7 @@ class Producer:
                 self._next_sequence,
                 row_list,
                 label_list,
+                weights=weight_list,
                 return_scores=return_scores,
             )
         except NeurocutError as error:

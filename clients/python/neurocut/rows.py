@@ -1,6 +1,7 @@
 """Conversion of dicts and data frames to the rows of a request."""
 
 import json
+import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
@@ -175,6 +176,13 @@ def convert_value(name: str, value: object) -> str | int | float | None:
     raise TypeError(
         f"{name!r} has type {value_type.__name__}; expected a str, number, date, datetime or None"
     )
+
+
+def convert_weights(weights: Iterable[object]) -> list[object]:
+    """Returns JSON values. The gateway refuses None, which stands for a non-finite weight."""
+    values = (float(weight) if isinstance(weight, Decimal) else weight for weight in weights)
+    converted = (convert_value("weights", value) for value in values)
+    return [None if value in (math.inf, -math.inf) else value for value in converted]
 
 
 def convert_field(name: str, value: Any, is_canonical_category: Callable[[str], bool]) -> object:

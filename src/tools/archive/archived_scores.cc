@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "api/json_request_parser.h"
+#include "model/sample_weights.h"
 #include "runtime/guards.h"
 #include "runtime/training_rates.h"
 #include "tools/archive/step_files.h"
@@ -127,6 +128,8 @@ Status ArchivedVersion::ApplyStep(const archive::Step& step, float initial_outpu
   RETURN_IF_ERROR(RunFallibleTasks(thread_pool_, batches.size(), [&](size_t index, size_t) {
     const wire::Batch& batch = step.batches(index);
     batches[index].labels.assign(batch.labels().begin(), batch.labels().end());
+    RETURN_IF_ERROR(model::AppendStoredWeights(batch.weights(), 0, batch.labels().size(),
+                                               batches[index].weights));
     RETURN_IF_ERROR(batches[index].rows.AppendEncoded(batch.rows(), settings().input_count()));
     if (batches[index].rows.row_count() == batch.labels().size()) return OkStatus();
     return absl::DataLossError("the rows and labels of a batch differ in number");

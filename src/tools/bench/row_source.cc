@@ -27,8 +27,10 @@ class GeneratedRows final : public RowSource {
 
 class FileRows final : public RowSource {
  public:
-  FileRows(std::vector<std::string> transactions, std::string labels)
-      : transactions_(std::move(transactions)), labels_(std::move(labels)) {}
+  FileRows(std::vector<std::string> transactions, const history::FileTraffic& file)
+      : transactions_(std::move(transactions)),
+        labels_(file.labels()),
+        weights_(file.weights().begin(), file.weights().end()) {}
 
   void AppendJson(TrafficStream stream, uint64_t row_index, std::string& json) const override {
     AppendLabelledJson(stream, row_index, json);
@@ -41,9 +43,21 @@ class FileRows final : public RowSource {
     return labels_[index] != 0;
   }
 
+  void AppendWeights(TrafficStream stream, uint64_t first_row, uint32_t row_count,
+                     std::string& json) const override {
+    if (weights_.empty()) return;
+    json += R"(,"weights":[)";
+    for (uint32_t offset = 0; offset < row_count; ++offset) {
+      json +=
+          fmt::to_string(weights_[GetFileRowIndex(stream.id, first_row + offset, weights_.size())]);
+      json += offset + 1 < row_count ? ',' : ']';
+    }
+  }
+
  private:
   std::vector<std::string> transactions_;
   std::string labels_;
+  std::vector<float> weights_;
 };
 
 StatusOr<model::RowBatch> EncodeRow(const model::FeatureEncoder& encoder, const TableRow& row) {
@@ -90,6 +104,7 @@ StatusOr<std::unique_ptr<RowSource>> LoadFileRows(TableReader& table,
     ASSIGN_OR_RETURN(const model::RowBatch encoded, EncodeRow(encoder, row));
     file.mutable_encoded_rows()->append(encoded.Encode());
     file.mutable_labels()->push_back(row.label ? 1 : 0);
+    file.add_weights(row.weight);
     if (file.encoded_rows().size() > kMaxEncodedSize) {
       return MakeError(StatusCode::kOutOfRange,
                        "line {}: the encoded rows exceed {} bytes; use a part of the file",
@@ -97,7 +112,8 @@ StatusOr<std::unique_ptr<RowSource>> LoadFileRows(TableReader& table,
     }
   }
   if (transactions.empty()) return MakeError(StatusCode::kInvalidArgument, "the file has no rows");
-  return std::make_unique<FileRows>(std::move(transactions), file.labels());
+  if (std::ranges::count(file.weights(), 1.0F) == file.weights_size()) file.clear_weights();
+  return std::make_unique<FileRows>(std::move(transactions), file);
 }
 
 }  // namespace neurocut::tools

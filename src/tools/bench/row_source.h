@@ -21,6 +21,9 @@ class RowSource {
   // Also returns the row's label.
   virtual bool AppendLabelledJson(TrafficStream stream, uint64_t row_index,
                                   std::string& json) const = 0;
+  // Appends the member "weights" of a batch of `row_count` rows, if the rows have weights.
+  virtual void AppendWeights(TrafficStream /*stream*/, uint64_t /*first_row*/,
+                             uint32_t /*row_count*/, std::string& /*json*/) const {}
 };
 
 // Both functions set the `traffic` of `history`.

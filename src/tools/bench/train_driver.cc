@@ -103,6 +103,7 @@ void TrainDriver::SendBatch(uint64_t batch_index, TimePoint now) {
     body_ += batch.labels[offset] ? '1' : '0';
     body_ += offset + 1 < kRowsPerBatch ? ',' : ']';
   }
+  context_.rows.AppendWeights(context_.stream, batch.message.first_row(), kRowsPerBatch, body_);
   body_ += '}';
   pool_.Post("/v1/train", body_, {batch_index, batch.scheduled_time, now});
 }

@@ -171,6 +171,7 @@ void AddBenchCommand(CLI::App& app) {
   CLI::Option* rows = command.add_option(
       "--rows", benchmark.rows_path, "CSV or JSON Lines file to send instead of generated rows");
   AddLabelOptions(command, benchmark.table)->required(false)->needs(rows);
+  AddWeightOption(command, benchmark.table)->needs(rows);
   AddNumberFormatOptions(command, benchmark.table);
   command.add_option("--process-index", arguments->process_index, "This process, counted from 0");
   command.add_option("--process-count", arguments->process_count, "Processes that share the load");

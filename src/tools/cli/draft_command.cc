@@ -32,6 +32,7 @@ void AddDraftCommand(CLI::App& app) {
   command.add_option("FILE", options->path, "CSV or JSON Lines file, or - for standard input")
       ->required();
   AddLabelOptions(command, options->table);
+  AddWeightOption(command, options->table);
   AddNumberFormatOptions(command, options->table);
   SetCommandAction(command, [options] { return RunDraft(*options); });
 }

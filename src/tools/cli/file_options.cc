@@ -38,6 +38,11 @@ CLI::Option* AddLabelOptions(CLI::App& command, TableOptions& table) {
   return label;
 }
 
+CLI::Option* AddWeightOption(CLI::App& command, TableOptions& table) {
+  return command.add_option("--weight-column", table.weight_column,
+                            "Column with the factor of each row's loss (default: 1)");
+}
+
 void AddFileOptions(CLI::App& command, FileOptions& options) {
   command.add_option("FILE", options.path, "CSV or JSON Lines file, or - for standard input")
       ->required();

@@ -22,6 +22,7 @@ struct FileOptions {
 void AddNumberFormatOptions(CLI::App& command, TableOptions& table);
 // Returns the --label option, which is required.
 CLI::Option* AddLabelOptions(CLI::App& command, TableOptions& table);
+CLI::Option* AddWeightOption(CLI::App& command, TableOptions& table);
 void AddFileOptions(CLI::App& command, FileOptions& options);
 // All of those but the path.
 void AddReadingOptions(CLI::App& command, FileOptions& options);

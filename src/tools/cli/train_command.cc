@@ -34,10 +34,10 @@ class ProgressDisplay {
     std::string line = fmt::format("[{:<{}}] {}/{} rows",
                                    std::string(kBarWidth * done_count / summary.row_count, '#'),
                                    kBarWidth, done_count, summary.row_count);
-    if (summary.applied_row_count > 0) {
+    if (summary.applied_weight > 0) {
       line += fmt::format(", {:.0f}/s, log loss {:.4f}",
                           summary.applied_row_count / ToSeconds(now - started_at_),
-                          summary.log_loss_sum / summary.applied_row_count);
+                          summary.log_loss_sum / summary.applied_weight);
     }
     std::fputs(fmt::format("\r{}\033[K", line).c_str(), stderr);
   }
@@ -114,6 +114,7 @@ void AddTrainCommand(CLI::App& app) {
                   "CSV or JSON Lines files, in order, or - for standard input")
       ->required();
   AddLabelOptions(command, file->table);
+  AddWeightOption(command, file->table);
   CLI::Option* id_column =
       command.add_option("--id-column", options->id_column,
                          "Column that identifies each event (default: that of an earlier run)");

@@ -158,7 +158,7 @@ Status CheckGuards(const model::GuardSettings& guards, const RowSpool& spool) {
   Status status = CheckLabelRuns(guards.run_limits, guards.initial_run, labels, describe_row);
   status.Update(CheckFeedLimit(guards.feed_limit,
                                model::FeedUsage().CountAvailableRows(guards.feed_limit), labels,
-                               describe_row));
+                               /*weights=*/{}, describe_row));
   if (status.ok()) return status;
   return MakeError(status.code(),
                    "to evaluate this file, change the limit in the model's [guards]. "

@@ -9,7 +9,8 @@
 namespace neurocut::tools {
 namespace {
 
-// Each row also needs a label, two commas, and its keys in base64.
+// Each row also needs a label, a weight, commas, and its keys in base64, which take 4/3 of their
+// size.
 constexpr size_t kRowOverheadBytes = 3 + 2 * runtime::kMaxKeysPerRow * sizeof(runtime::RowKey);
 constexpr size_t kMaxRowBytesPerBatch = api::HttpLimits().max_body_bytes - (64 << 10);
 // The rows of the next step reach the log while the servers compute the present one.

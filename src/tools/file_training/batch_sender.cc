@@ -106,6 +106,12 @@ Status BatchSender::EnqueueBatch(size_t batch_index) {
   body.back() = labels.back() = ']';
   body += fmt::format(R"(,"labels":[{},"file_rows":"{}")", labels,
                       absl::Base64Escape(file_rows.SerializeAsString()));
+  if (spool_.has_weights()) {
+    const auto get_weight = std::bind_front(&RowSpool::GetWeight, &spool_);
+    body +=
+        fmt::format(R"(,"weights":[{}])",
+                    fmt::join(GetBatchRows(batch_index) | std::views::transform(get_weight), ","));
+  }
   if (batch_index == 0) {
     const std::string metadata(ViewBytes(std::array{plan_.record}));
     body += fmt::format(R"(,"only_if_first":true,"producer_metadata":"{}")",
@@ -126,9 +132,11 @@ StatusOr<bool> BatchSender::AwaitBatch(size_t batch_index) {
     summary_.applied_row_count += rows.size();
     const nlohmann::json& logits = json.at("logits");
     for (size_t index = 0; index < rows.size(); ++index) {
-      const Prediction prediction = {logits.at(index), spool_.GetLabel(rows[index])};
+      const Prediction prediction = {logits.at(index), spool_.GetLabel(rows[index]),
+                                     spool_.GetWeight(rows[index])};
       summary_.predictions.push_back(prediction);
-      summary_.log_loss_sum += ComputeLogLoss(prediction);
+      summary_.log_loss_sum += prediction.weight * ComputeLogLoss(prediction);
+      summary_.applied_weight += prediction.weight;
       if (plan_.first_row_index + plan_.offsets[batches_.offsets[batch_index] + index] <
           summary_.row_count / 2) {
         ++summary_.second_half_index;

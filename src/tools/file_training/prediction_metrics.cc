@@ -14,17 +14,20 @@ double ComputeLogLoss(Prediction prediction) {
 }
 
 std::optional<double> ComputeMeanLogLoss(std::span<const Prediction> predictions) {
-  if (predictions.empty()) return std::nullopt;
-  double sum = 0;
-  for (const Prediction prediction : predictions) sum += ComputeLogLoss(prediction);
-  return sum / static_cast<double>(predictions.size());
+  double loss_sum = 0;
+  double weight_sum = 0;
+  for (const Prediction prediction : predictions) {
+    loss_sum += prediction.weight * ComputeLogLoss(prediction);
+    weight_sum += prediction.weight;
+  }
+  return weight_sum > 0 ? std::optional(loss_sum / weight_sum) : std::nullopt;
 }
 
 std::optional<double> ComputeAuc(std::span<const Prediction> predictions) {
   std::vector<ScoredRow> rows;
   rows.reserve(predictions.size());
   // Only the order matters, so the logits can stand for the scores.
-  for (const auto [logit, label] : predictions) rows.push_back({.score = logit, .label = label});
+  for (const auto [logit, label, weight] : predictions) rows.push_back({logit, weight, label});
   const std::optional<Ranking> ranking = Ranking::Create(GroupEqualScores(std::move(rows)));
   if (!ranking) return std::nullopt;
   return ranking->ComputeAuc();

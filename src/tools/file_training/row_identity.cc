@@ -143,6 +143,10 @@ StatusOr<RowIdentity> RowKeyHasher::HashRow(std::string_view id, const TableRow&
 std::array<uint64_t, 2> RowKeyHasher::HashValues(const TableRow& row,
                                                  const std::optional<EventTime>& time) {
   readings_.fill(row.label ? "1" : "0");
+  if (row.weight != 1) {
+    readings_.fill(row.label ? "w1" : "w0");
+    AppendNumber(fmt::to_string(row.weight));
+  }
   for (size_t slot = 0; slot < row.values.size(); ++slot) AppendField(slot, row.values[slot]);
   if (time) AppendText(fmt::to_string(time->first));
   return {HashBytes(readings_[0]), HashBytes(readings_[1])};

@@ -31,7 +31,7 @@ class RowKeyHasher {
   // Fails for an empty `id`, and for one that is a rounded number.
   StatusOr<RowIdentity> HashRow(std::string_view id, const TableRow& row,
                                 const std::optional<EventTime>& time);
-  // Hashes the label, fields and time, once for each reading of the row's numbers.
+  // Hashes the label, weight, fields and time, once for each reading of the row's numbers.
   std::array<uint64_t, 2> HashValues(const TableRow& row, const std::optional<EventTime>& time);
 
  private:

@@ -141,6 +141,11 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
     line_numbers_.push_back(row.line_number);
     // With another --label or --positive, the same bytes are other rows.
     prefix_hash = HashBytes(ViewBytes(std::array{prefix_hash, cells.text_hash}), row.label ? 1 : 0);
+    if (cells.weight != 1) {
+      prefix_hash = HashBytes(ViewBytes(std::array{cells.weight}), prefix_hash);
+      weights_.resize(row_count(), 1);
+      weights_.back() = cells.weight;
+    }
     prefix_hashes_.push_back(prefix_hash);
     for (size_t slot = 0; slot < spellings.size(); ++slot) {
       spellings[slot].AddCell(cells.values[slot], row.label);

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "model/sample_weights.h"
 #include "runtime/row_key.h"
 #include "tools/file_training/event_time.h"
 #include "tools/file_training/rounded_ids.h"
@@ -66,8 +67,10 @@ class RowSpool {
     return value_hashes_.empty() ? std::span<const uint64_t>() : value_hashes_[row_index];
   }
   bool GetLabel(uint64_t row_index) const { return labels_[row_index]; }
+  bool has_weights() const { return !weights_.empty(); }
+  float GetWeight(uint64_t row_index) const { return model::GetSampleWeight(weights_, row_index); }
   uint64_t GetLineNumber(uint64_t row_index) const { return line_numbers_[row_index]; }
-  // Of the text and labels of the first `row_count` rows of `file`, which has at least that many.
+  // Of the text, labels and weights of the first `row_count` rows of `file`, which has that many.
   uint64_t GetPrefixHash(const SpooledFile& file, uint64_t row_count) const {
     return prefix_hashes_[file.begin + row_count - 1];
   }
@@ -100,6 +103,7 @@ class RowSpool {
   std::vector<uint64_t> json_offsets_ = {0};
   size_t max_json_size_ = 0;
   std::vector<bool> labels_;
+  std::vector<float> weights_;  // It ends with the last weight other than 1.
   std::vector<uint64_t> line_numbers_;
   std::vector<uint64_t> prefix_hashes_;
   std::vector<runtime::RowKey> keys_;

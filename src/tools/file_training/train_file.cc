@@ -93,11 +93,15 @@ class Trainer {
   Status CheckNewRows(const SendPlan& plan) {
     if (options_.table.row_order != RowOrder::kFile) RETURN_IF_ERROR(CheckFileOrder(spool_, plan));
     std::vector<bool> labels;
+    std::vector<float> weights;
     for (size_t index = 0; index < plan.files.size(); ++index) {
       const SpooledFile& file = spool_.files()[index];
       const std::vector<uint64_t>& rows = plan.files[index].new_rows;
       if (rows.empty()) continue;
-      for (const uint64_t row : rows) labels.push_back(spool_.GetLabel(row));
+      for (const uint64_t row : rows) {
+        labels.push_back(spool_.GetLabel(row));
+        if (spool_.has_weights()) weights.push_back(spool_.GetWeight(row));
+      }
       Status status = options_.merges_spellings ? OkStatus() : file.spelling_error;
       if (options_.table.row_order == RowOrder::kShuffled) {
         status.Update(CheckShuffledRows(spool_, file, rows));
@@ -109,7 +113,7 @@ class Trainer {
       }
     }
     if (labels.empty()) return OkStatus();
-    return CheckLabelRuns(client_, labels, [&](size_t index) {
+    return CheckLabelRuns(client_, labels, weights, [&](size_t index) {
       auto file = plan.files.begin();
       for (; index >= file->new_rows.size(); ++file) index -= file->new_rows.size();
       return spool_.FormatLines({file->new_rows[index]});

@@ -25,6 +25,7 @@ struct TrainSummary {
   std::vector<Prediction> predictions;
   // The index in `predictions` at which the second half of all rows starts.
   size_t second_half_index = 0;
+  double applied_weight = 0;  // The sum of the weights of `predictions`.
   double log_loss_sum = 0;
 };
 

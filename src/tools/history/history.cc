@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/sample_weights.h"
+
 namespace neurocut::tools {
 
 void EncodeRowRanges(std::vector<RowRange> ranges, history::ScoredVersion& scored) {
@@ -46,6 +48,8 @@ StatusOr<HistoryRows> HistoryRows::Create(const history::History& history,
       return MakeError(StatusCode::kDataLoss, "the history has {} file rows and {} labels",
                        file_rows.rows.row_count(), file_rows.labels.size());
     }
+    RETURN_IF_ERROR(model::AppendStoredWeights(history.file().weights(), 0, file_rows.labels.size(),
+                                               file_rows.weights));
     return rows;
   }
   if (history.generated().traffic_version() != kTrafficVersion) {
@@ -86,8 +90,9 @@ void HistoryRows::AppendLabelledRows(uint32_t stream_index, RowRange range,
   AppendRows(stream_index, range, rows.rows);
   const std::vector<uint8_t>& labels = file_rows_.labels;
   for (uint64_t offset = 0; offset < range.row_count; ++offset) {
-    rows.labels.push_back(
-        labels[GetFileRowIndex(stream.id, range.first_row + offset, labels.size())]);
+    const uint64_t index = GetFileRowIndex(stream.id, range.first_row + offset, labels.size());
+    rows.labels.push_back(labels[index]);
+    if (!file_rows_.weights.empty()) rows.weights.push_back(file_rows_.weights[index]);
   }
 }
 

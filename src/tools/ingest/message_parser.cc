@@ -41,7 +41,7 @@ MessageParser::MessageParser(const IngestOptions& options, const model::FeatureS
 StatusOr<Transaction> MessageParser::ParseTransaction(std::string_view value, int64_t timestamp_ms,
                                                       int64_t now) {
   RETURN_IF_ERROR(ParseObject(transaction_parser_, value));
-  Transaction transaction{.time = timestamp_ms / 1000, .label = row_.label};
+  Transaction transaction{.time = timestamp_ms / 1000, .label = row_.label, .weight = row_.weight};
   if (options_.has_label_join() || options_.start_time || !options_.time_field.empty()) {
     ASSIGN_OR_RETURN(const EventTime time, ReadTime(transaction_parser_, timestamp_ms, now));
     transaction.time = time.last;

@@ -18,6 +18,7 @@ struct Transaction {
   std::string json;  // An element of a request's "transactions".
   int64_t time = 0;
   bool label = false;  // With a label join, a message of the labels topic may replace it.
+  float weight = 1;
   bool has_joined_label = false;
   Hash128 id;  // Only with a label join.
   std::optional<double> served_score;

@@ -1,10 +1,12 @@
 #include "tools/ingest/stream_batch.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <ranges>
 
 #include "base/bytes.h"
 
@@ -30,7 +32,13 @@ std::string StreamBatch::MakeRequestBody(const std::string& producer_id) const {
     body.append(separator).append(row.transaction.json);
     labels.append(separator).push_back(row.transaction.label ? '1' : '0');
   }
-  body.append(labels).append("]}");
+  body.append(labels);
+  const auto weights =
+      rows | std::views::transform([](const StreamRow& row) { return row.transaction.weight; });
+  if (std::ranges::count(weights, 1.0F) != std::ssize(rows)) {
+    body += fmt::format(R"(],"weights":[{})", fmt::join(weights, ","));
+  }
+  body.append("]}");
   return body;
 }
 

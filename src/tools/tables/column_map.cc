@@ -3,11 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "api/http/json_text.h"
 #include "model/categories.h"
 #include "model/feature_settings.h"
+#include "model/sample_weights.h"
 #include "model/timestamps.h"
 #include "tools/tables/cell_text.h"
 
@@ -50,6 +52,7 @@ ColumnMap::ColumnMap(TableOptions options)
       id_occurrences_(options_.id_columns.size()) {
   names_.insert(names_.end(), options_.features.numeric.begin(), options_.features.numeric.end());
   if (!options_.label_column.empty()) names_.push_back(options_.label_column);
+  if (!options_.weight_column.empty()) names_.push_back(options_.weight_column);
   for (const std::string& column : options_.id_columns) {
     normalized_id_columns_.push_back(NormalizeText(column));
   }
@@ -109,11 +112,14 @@ void ColumnMap::AddIgnoredColumn(std::string_view column) {
 }
 
 Status ColumnMap::FinishColumns() const {
-  if (!options_.label_column.empty() && slot_occurrences_.back().last_line_number != line_number_) {
-    const bool is_field = FindSlot(options_.label_column) != field_count_;
-    return MakeError(StatusCode::kInvalidArgument, "the label column {} {}",
-                     api::QuoteExcerpt(options_.label_column),
-                     is_field ? "is also a field of the model" : "is missing");
+  for (size_t slot = field_count_; slot < slot_count(); ++slot) {
+    if (slot_occurrences_[slot].last_line_number == line_number_) continue;
+    const size_t used_slot = FindSlot(names_[slot]).value_or(0);
+    return MakeError(StatusCode::kInvalidArgument, "the {} column {} {}",
+                     IsWeight(slot) ? "weight" : "label", api::QuoteExcerpt(names_[slot]),
+                     used_slot == slot          ? "is missing"
+                     : used_slot < field_count_ ? "is also a field of the model"
+                                                : "is also the label column");
   }
   for (size_t index = 0; index < id_occurrences_.size(); ++index) {
     if (id_occurrences_[index].last_line_number == line_number_) continue;
@@ -183,7 +189,11 @@ Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row)
     number_text = ReplaceDecimalComma(text);
   }
   if (number_text) text = *number_text;
-  if (slot == field_count_) {
+  if (IsWeight(slot)) {
+    ASSIGN_OR_RETURN(const std::optional<double> value,
+                     ParseNumericCell(text, options_.has_decimal_comma));
+    ASSIGN_OR_RETURN(row.weight, model::ConvertSampleWeight(value.value_or(NAN)));
+  } else if (slot == field_count_) {
     ASSIGN_OR_RETURN(row.label, labels_.ParseLabel(text, row.line_number));
   } else if (IsNumeric(slot)) {
     ASSIGN_OR_RETURN(const std::optional<double> value,

@@ -21,7 +21,7 @@ struct ColumnUse {
 };
 
 // Maps column names to slots: one for each field, in the order of TableRow::values, and then one
-// for the label. Not thread-safe.
+// each for the label and the weight. Not thread-safe.
 class ColumnMap {
  public:
   explicit ColumnMap(TableOptions options);
@@ -38,6 +38,7 @@ class ColumnMap {
   bool IsNumeric(size_t slot) const {
     return slot >= options_.features.categorical.size() && slot < field_count_;
   }
+  bool HasNumbers(size_t slot) const { return IsNumeric(slot) || IsWeight(slot); }
   // False if the caller chooses its fields from TableRow::other_cells.
   bool AreOtherColumnsIgnored() const { return field_count_ > 0 || !options_.keeps_other_cells; }
 
@@ -47,7 +48,7 @@ class ColumnMap {
   // Starts a CSV header or a JSON object, which lists each slot's column at most once.
   void StartColumns(uint64_t line_number);
   StatusOr<ColumnUse> AddColumn(std::string_view column);
-  // Fails if the label or an id column is missing, or if there are ignored columns but no field.
+  // Fails if the label, weight or an id column is missing, or if it has only ignored columns.
   Status FinishColumns() const;
   // Call it after the last JSON object. Fails if an ignored key replaces a field in one part of the
   // file.
@@ -75,6 +76,9 @@ class ColumnMap {
   };
 
   void AddIgnoredColumn(std::string_view column);
+  bool IsWeight(size_t slot) const {
+    return !options_.weight_column.empty() && slot + 1 == slot_count();
+  }
   Status ConvertCell(size_t slot, std::string_view text, TableRow& row);
 
   TableOptions options_;

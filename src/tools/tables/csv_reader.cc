@@ -179,7 +179,7 @@ class CsvReader final : public TableReader {
       }
       const size_t slot = *use.slot;
       RETURN_IF_ERROR(columns_.SetCell(slot, cells[index], row));
-      if (is_point_ambiguous_ && columns_.IsNumeric(slot) && MayHaveThousandsPoint(cells[index])) {
+      if (is_point_ambiguous_ && columns_.HasNumbers(slot) && MayHaveThousandsPoint(cells[index])) {
         return MakeError(StatusCode::kInvalidArgument,
                          "column {}: {} is ambiguous in a file with semicolons; use "
                          "--decimal-point, or remove thousands separators",

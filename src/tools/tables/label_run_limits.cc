@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "model/sample_weights.h"
 #include "tools/client/blocking_client.h"
 #include "tools/client/json_response.h"
 
@@ -34,12 +35,13 @@ bool IsRunRecovered(uint64_t run_row_count, LabelPosition run_end, LabelPosition
          position.run_count - run_end.run_count >= kMinRecoveryRunCount;
 }
 
-void LabelRunProfile::AddRow(bool label) {
+void LabelRunProfile::AddRow(bool label, float weight) {
   if (label != run_.label && run_.row_count != 0) {
     ++run_counts_by_length_[run_.label][run_.row_count];
   }
   run_.AppendRows(label, 1);
   ++row_counts_[label];
+  weight_sums_[label] += weight;
   ++position_.row_count;
   if (run_.row_count == 1) ++position_.run_count;
   if (run_.row_count >= longest_run_row_counts_[label]) {
@@ -74,17 +76,18 @@ model::LabelRunLimits LabelRunProfile::DeriveLimits() const {
 }
 
 model::FeedLimit LabelRunProfile::DeriveFeedLimit() const {
-  const bool label = row_counts_[1] <= row_counts_[0];
-  if (row_counts_[label] == 0) return {};
+  const bool label = weight_sums_[1] <= weight_sums_[0];
+  if (weight_sums_[label] == 0) return {};
   // A run beyond the derived limit on runs is a group, not a burst.
   const uint64_t longest_row_count = longest_run_row_counts_[label];
   const uint64_t burst_rows =
       longest_row_count <= DeriveLimits()[label] ? kFeedBurstMargin * longest_row_count : 0;
-  const uint64_t interval_rows =
-      model::kRowsPerFeedInterval * row_counts_[!label] / row_counts_[label];
+  const auto interval_rows = static_cast<uint64_t>(
+      std::min<double>(model::kRowsPerFeedInterval * weight_sums_[!label] / weight_sums_[label],
+                       model::kMaxFeedLimitRows));
   return {.label = label,
           .burst_rows = std::clamp(burst_rows, kFeedBurstRows, model::kMaxFeedLimitRows),
-          .interval_rows = std::clamp<uint64_t>(interval_rows, 1, model::kMaxFeedLimitRows)};
+          .interval_rows = std::max<uint64_t>(interval_rows, 1)};
 }
 
 Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun preceding_run,
@@ -110,9 +113,9 @@ Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun prece
 }
 
 Status CheckFeedLimit(const model::FeedLimit& limit, uint64_t available_rows,
-                      const std::vector<bool>& labels, RowDescriber describe_row) {
-  const uint64_t positive_count = std::ranges::count(labels, true);
-  const model::LabelRowCounts row_counts = {labels.size() - positive_count, positive_count};
+                      const std::vector<bool>& labels, std::span<const float> weights,
+                      RowDescriber describe_row) {
+  const model::LabelRowCounts row_counts = model::CountWeightedRows(labels, weights);
   const uint64_t row_count = row_counts[limit.label];
   const uint64_t other_row_count = row_counts[!limit.label];
   // Like a sample for a review. The cluster would take most of its weight, and it could not be
@@ -128,16 +131,18 @@ Status CheckFeedLimit(const model::FeedLimit& limit, uint64_t available_rows,
   }
   return MakeError(
       StatusCode::kInvalidArgument,
-      "{1} of the {2} rows from {3} to {4} are {0}, which would bias every score; the cluster now "
+      "{1} of the {2} rows from {3} to {4} are {0}{6}, which would bias every score; the cluster "
+      "now "
       "takes {5} {0} rows without the other label. Put all rows of the period into one file, in "
       "time order or "
       "with --shuffle, or lift the limit with `neurocut guards set --feed-burst-rows 0`",
-      model::kLabelNames[limit.label], row_count, labels.size(), describe_row(0),
-      describe_row(labels.size() - 1), available_rows);
+      model::kLabelNames[limit.label], row_count, row_count + other_row_count, describe_row(0),
+      describe_row(labels.size() - 1), available_rows,
+      weights.empty() ? "" : ", counted by weight");
 }
 
 Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,
-                      RowDescriber describe_row) {
+                      std::span<const float> weights, RowDescriber describe_row) {
   const auto read_guards = [](const nlohmann::json& guards) {
     return std::tuple(
         model::LabelRunLimits{guards.at("max_negative_run").get<uint64_t>(),
@@ -150,7 +155,7 @@ Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,
   ASSIGN_OR_RETURN(const auto guards, ConvertResponse(client.Get("/v1/guards"), read_guards));
   const auto& [run_limits, run, feed_limit, available_rows] = guards;
   RETURN_IF_ERROR(CheckLabelRuns(run_limits, run, labels, describe_row));
-  return CheckFeedLimit(feed_limit, available_rows, labels, describe_row);
+  return CheckFeedLimit(feed_limit, available_rows, labels, weights, describe_row);
 }
 
 StatusOr<uint64_t> FetchDiscountedRows(BlockingClient& client) {

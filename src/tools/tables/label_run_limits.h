@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -32,7 +33,7 @@ bool IsRunRecovered(uint64_t run_row_count, LabelPosition run_end, LabelPosition
 class LabelRunProfile {
  public:
   // Takes consecutive rows in file order. A random sample would hide the file's own runs.
-  void AddRow(bool label);
+  void AddRow(bool label, float weight = 1);
   // The file passes these limits, unless it is grouped by label. There are no limits unless both
   // labels have occurred.
   model::LabelRunLimits DeriveLimits() const;
@@ -44,6 +45,7 @@ class LabelRunProfile {
   LabelPosition position_;
   // Indexed by label.
   std::array<uint64_t, 2> row_counts_{};
+  std::array<double, 2> weight_sums_{};
   std::array<uint64_t, 2> longest_run_row_counts_{};
   std::array<LabelPosition, 2> longest_run_ends_;
   std::array<std::map<uint64_t, uint64_t>, 2> run_counts_by_length_;  // Without run_.
@@ -60,10 +62,11 @@ Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun prece
 // Fails with kInvalidArgument if `labels` are a single-label feed that exceeds `available_rows`.
 // The cluster does not refuse the batches of a file for its feed limit.
 Status CheckFeedLimit(const model::FeedLimit& limit, uint64_t available_rows,
-                      const std::vector<bool>& labels, RowDescriber describe_row);
+                      const std::vector<bool>& labels, std::span<const float> weights,
+                      RowDescriber describe_row);
 // Both checks, with the limits and the state that the cluster has now.
 Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,
-                      RowDescriber describe_row);
+                      std::span<const float> weights, RowDescriber describe_row);
 
 // The weight, in rows, that the cluster's feed limit has taken from learned rows so far.
 StatusOr<uint64_t> FetchDiscountedRows(BlockingClient& client);

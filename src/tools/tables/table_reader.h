@@ -32,6 +32,8 @@ struct TableOptions {
   std::optional<std::string> positive_value;
   // The label values that mean 0. If empty, the file may have one label beside positive_value.
   std::vector<std::string> negative_values;
+  // The column with each row's sample weight. If empty, every weight is 1.
+  std::string weight_column;
   // Columns that every row must have, for TableRow::ids.
   std::vector<std::string> id_columns;
   std::string time_column;  // The one of id_columns that errors call the time column, if any.
@@ -63,11 +65,12 @@ struct TableRow {
   // stores it, so it must never change.
   uint64_t text_hash = 0;
   bool label = false;
+  float weight = 1;
   uint64_t line_number = 0;
   // The input ends in this row, without a line feed, and a part of its last cell would be valid.
   bool may_be_truncated = false;
   std::vector<std::string> ids;  // The unconverted text of each of TableOptions::id_columns.
-  // The name and text of each scalar cell whose column is neither a field nor the label.
+  // The name and text of each scalar cell whose column is no field, label or weight.
   // Valid until the reader's next row.
   std::vector<std::pair<std::string_view, std::string_view>> other_cells;
   // Likewise, the key of each JSON object or array.

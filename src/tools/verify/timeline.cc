@@ -52,7 +52,8 @@ bool HasSameContent(const Timeline& timeline, BatchRef left, BatchRef right) {
   if (left.record == right.record) return true;
   const model::LabelledRows left_rows = GetBatchRows(timeline, left);
   const model::LabelledRows right_rows = GetBatchRows(timeline, right);
-  return left_rows.rows == right_rows.rows && left_rows.labels == right_rows.labels;
+  return left_rows.rows == right_rows.rows && left_rows.labels == right_rows.labels &&
+         left_rows.weights == right_rows.weights;
 }
 
 // Returns an empty string if the replies are consistent with one application of `applied`.
