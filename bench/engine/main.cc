@@ -21,6 +21,8 @@ struct Options {
   uint32_t round_count = 3;
   uint32_t rows_per_step = 8000;
   std::vector<uint32_t> pass_row_counts = {100};
+  uint64_t traffic_seed = 1;
+  bool prints_partitions = false;
 };
 
 // With one thread this is its CPU time, which other jobs disturb less than the elapsed time.
@@ -33,7 +35,8 @@ double ReadMilliseconds(uint32_t thread_count) {
 class Benchmark {
  public:
   Benchmark(const model::Network& network, const Options& options)
-      : traffic_(*network.settings().features, network.settings().input_count(), 1),
+      : traffic_(*network.settings().features, network.settings().input_count(),
+                 options.traffic_seed),
         cluster_(network,
                  {.thread_count = options.thread_count,
                   .assignment = engine::MakeGroupedAssignment(network.settings().layers.size(),
@@ -114,12 +117,16 @@ class Benchmark {
         is_training ? "train, router" : "score, router",
         (ReadMilliseconds(1) - start_milliseconds) * 1e3 / row_count, request_bytes / row_count,
         reply_bytes / row_count, passes.front().exchanges.size(), work / row_count);
-    if (is_training) return;
     StartTimer();
     for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
-      for (Recording& recording : passes) ReplayServer(cluster_.GetPartition(0, index), recording);
+      const ServerCost cost = ReplayServer(cluster_.GetPartition(0, index), passes);
+      if (!options_.prints_partitions) continue;
+      fmt::print("  partition {:3} {:6.2f} + {:5.2f} us/row {:5} visits/row {:5} + {} bytes/row\n",
+                 index, cost.milliseconds[0] * 1e3 / row_count,
+                 cost.milliseconds[1] * 1e3 / row_count, cost.visit_count / row_count,
+                 cost.request_bytes / row_count, cost.reply_bytes / row_count);
     }
-    PrintTime("score, servers", row_count);
+    PrintTime(is_training ? "train, servers" : "score, servers", row_count);
     fmt::print("\n");
   }
 
@@ -127,6 +134,13 @@ class Benchmark {
   struct Recording {
     dataflow::PassInput input;
     std::vector<engine::LocalExchange> exchanges;
+  };
+
+  struct ServerCost {
+    std::array<double, 2> milliseconds = {};  // Of the forward and the backward requests.
+    uint64_t visit_count = 0;
+    uint64_t request_bytes = 0;
+    uint64_t reply_bytes = 0;
   };
 
   // As many rows as a step has.
@@ -158,17 +172,33 @@ class Benchmark {
   }
 
   // Consumes the requests to `partition`.
-  void ReplayServer(const engine::Partition& partition, Recording& recording) {
-    for (engine::LocalExchange& exchange : recording.exchanges) {
-      if (exchange.partition != partition.id()) continue;
-      auto evaluator =
-          dataflow::StageEvaluator::Create(cluster_.graph(), partition, previous_version_,
-                                           std::move(exchange.request))
-              .value();
-      while (!evaluator.ComputeSlice(cluster_.workspace()).value()) {
+  ServerCost ReplayServer(const engine::Partition& partition, std::span<Recording> passes) {
+    ServerCost cost;
+    const uint64_t start_visit_count = cluster_.workspace().visit_count();
+    for (Recording& recording : passes) {
+      std::optional<dataflow::StageEvaluator> evaluator;
+      engine::GradientAccumulator gradients(partition);
+      for (engine::LocalExchange& exchange : recording.exchanges) {
+        if (exchange.partition != partition.id()) continue;
+        cost.request_bytes += exchange.request.size();
+        cost.reply_bytes += exchange.reply.size();
+        const double start_milliseconds = ReadMilliseconds(options_.thread_count);
+        if (exchange.is_backward) {
+          NEUROCUT_CHECK(evaluator->StartBackward(exchange.request, gradients).ok());
+        } else {
+          evaluator = dataflow::StageEvaluator::Create(cluster_.graph(), partition,
+                                                       previous_version_, std::move(exchange.request))
+                          .value();
+        }
+        while (!evaluator->ComputeSlice(cluster_.workspace()).value()) {
+        }
+        NEUROCUT_CHECK(evaluator->TakeReply() == exchange.reply);
+        cost.milliseconds[exchange.is_backward ? 1 : 0] +=
+            ReadMilliseconds(options_.thread_count) - start_milliseconds;
       }
-      NEUROCUT_CHECK(evaluator.TakeReply() == exchange.reply);
     }
+    cost.visit_count = cluster_.workspace().visit_count() - start_visit_count;
+    return cost;
   }
 
   // Returns the index of the first of `count` rows that were not used before.
@@ -230,6 +260,9 @@ BenchmarkFunction ConfigureBenchmark(CLI::App& app) {
   app.add_option("--threads", options->thread_count)->check(CLI::PositiveNumber);
   app.add_option("--load-threads", options->load_thread_count)->check(CLI::PositiveNumber);
   app.add_option("--warmup-steps", options->warmup_step_count);
+  app.add_option("--traffic-seed", options->traffic_seed);
+  app.add_flag("--print-partitions", options->prints_partitions,
+               "Print each partition's forward + backward time and request + reply bytes");
   app.add_option("--rounds", options->round_count);
   app.add_option("--step-rows", options->rows_per_step)
       ->check(CLI::Range(kBenchmarkBatchRowCount, 1U << 20));
