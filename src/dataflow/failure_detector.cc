@@ -40,7 +40,10 @@ bool FailureDetector::ConsumeMessage(NodeId sender, const wire::Envelope& messag
 }
 
 void FailureDetector::Multicast(std::span<const NodeId> peers, const wire::Envelope& message) {
-  for (const NodeId peer : peers) WatchPeer(peer);
+  // A reply is the last message of each pass, and its router already watches the link.
+  if (!message.has_stage_reply()) {
+    for (const NodeId peer : peers) WatchPeer(peer);
+  }
   base_.Multicast(peers, message);
 }
 

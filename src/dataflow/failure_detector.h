@@ -13,10 +13,10 @@ namespace neurocut::dataflow {
 
 // An Environment that forwards every call, and finds the peers and the disk that do not answer.
 //
-// A peer that was sent a message and has sent none since is pinged, and is unreachable if it stays
-// silent. So a link with traffic in both directions needs no ping, and an unused link is opened
-// only at a controller's request. Time counts in ticks of Advance, so a pause of this process makes
-// no peer unreachable.
+// A peer that was sent a message, other than a stage reply, and has sent none since is pinged, and
+// is unreachable if it stays silent. So a link with traffic in both directions needs no ping, and
+// an unused link is opened only at a controller's request. Time counts in ticks of Advance, so a
+// pause of this process makes no peer unreachable.
 //
 // A peer that a pass or an attempt waits for is pinged much sooner; see Await.
 class FailureDetector final : public runtime::Environment {

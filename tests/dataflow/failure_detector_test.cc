@@ -33,6 +33,15 @@ TEST_F(FailureDetectorTest, PingsNeitherAnAnsweringPeerNorAnUnusedOne) {
   EXPECT_EQ(base_.TakeMessages().size(), 20);
 }
 
+TEST_F(FailureDetectorTest, StageReplyCausesNoPing) {
+  wire::Envelope message;
+  message.mutable_stage_reply();
+  detector_.Send(peer_, message);
+  RunFor(5s);
+  EXPECT_EQ(base_.TakeMessages().size(), 1);
+  EXPECT_FALSE(detector_.IsUnreachable(peer_));
+}
+
 TEST_F(FailureDetectorTest, SilentPeerIsUnreachableUntilItSendsMoreThanAPing) {
   detector_.Send(peer_, {});
   RunFor(1s);
