@@ -186,9 +186,10 @@ class Benchmark {
         if (exchange.is_backward) {
           NEUROCUT_CHECK(evaluator->StartBackward(exchange.request, gradients).ok());
         } else {
-          evaluator = dataflow::StageEvaluator::Create(cluster_.graph(), partition,
-                                                       previous_version_, std::move(exchange.request))
-                          .value();
+          evaluator =
+              dataflow::StageEvaluator::Create(cluster_.graph(), partition, previous_version_,
+                                               std::move(exchange.request))
+                  .value();
         }
         while (!evaluator->ComputeSlice(cluster_.workspace()).value()) {
         }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "training/commit_quorum.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -35,10 +37,7 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
   plan.id = plan.first_id = parts_.committer.AllocateAttemptId();
   plan.view = parts_.replicas.view();
   plan.scorers = ListScorers(parts_.environment.topology(), parts_.roles);
-  // A large batch needs the memory of every replica, and takes too long to catch up with.
-  const bool is_large_batch =
-      plan.batches.size() == 1 &&
-      SumSizes(plan.batches) > parts_.environment.tuning().steps.max_training_pass_size;
+  const bool is_large_batch = IsSingleLargeBatch(plan.batches, parts_.environment.tuning());
   plan.awaits_every_replica = plan.is_replay || plan.batches.empty() || is_large_batch;
   // A slow server lags most of the time, so the selection must also see those that do.
   runtime::ServerSet trainers = trainer_selector_.SelectTrainers(plan.view);

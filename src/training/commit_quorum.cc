@@ -27,4 +27,12 @@ bool HasCommitQuorum(const runtime::Topology& topology, std::span<const NodeId> 
          2 * prepared_scorer_count >= scorer_count;
 }
 
+bool IsSingleLargeBatch(std::span<const LoggedBatch> batches, const runtime::Tuning& tuning) {
+  const auto is_computed = [](const LoggedBatch& batch) {
+    return batch.rejection.empty() && batch.header.row_count() != 0;
+  };
+  return std::ranges::count_if(batches, is_computed) == 1 &&
+         std::ranges::find_if(batches, is_computed)->size > tuning.steps.max_training_pass_size;
+}
+
 }  // namespace neurocut::training

@@ -5,6 +5,8 @@
 #include <span>
 
 #include "runtime/server_set.h"
+#include "runtime/tuning.h"
+#include "training/step.h"
 
 namespace neurocut::training {
 
@@ -17,5 +19,9 @@ inline constexpr size_t kCommitQuorumSize = 2;
 // because every score needs the new version from the commit on.
 bool HasCommitQuorum(const runtime::Topology& topology, std::span<const NodeId> members,
                      const runtime::ServerSet& prepared_servers, const runtime::ServerSet& scorers);
+
+// Whether `batches` have rows to compute in only one batch, which exceeds a pass. Such a step has
+// no quorum: it needs the memory of every replica, and takes too long to catch up with.
+bool IsSingleLargeBatch(std::span<const LoggedBatch> batches, const runtime::Tuning& tuning);
 
 }  // namespace neurocut::training

@@ -38,5 +38,22 @@ TEST(CommitQuorumTest, NeedsHalfOfTheScorers) {
   EXPECT_TRUE(HasQuorum("012345", "-xx---", "xxxx--"));
 }
 
+TEST(SingleLargeBatchTest, IgnoresRejectedAndEmptyBatches) {
+  const runtime::Tuning tuning;
+  const auto make_batch = [](uint32_t row_count, std::string rejection = "") {
+    LoggedBatch batch = {.size = row_count, .rejection = std::move(rejection)};
+    batch.header.set_row_count(row_count);
+    return batch;
+  };
+  const uint32_t pass_size = tuning.steps.max_training_pass_size;
+  const LoggedBatch large_batch = make_batch(pass_size + 1);
+  EXPECT_TRUE(IsSingleLargeBatch(std::vector{large_batch}, tuning));
+  EXPECT_TRUE(IsSingleLargeBatch(std::vector{make_batch(5, "costly"), large_batch}, tuning));
+  EXPECT_TRUE(IsSingleLargeBatch(std::vector{large_batch, make_batch(0)}, tuning));
+  EXPECT_FALSE(IsSingleLargeBatch(std::vector{large_batch, make_batch(5)}, tuning));
+  EXPECT_FALSE(IsSingleLargeBatch(std::vector{make_batch(pass_size)}, tuning));
+  EXPECT_FALSE(IsSingleLargeBatch(std::vector{make_batch(pass_size + 1, "costly")}, tuning));
+}
+
 }  // namespace
 }  // namespace neurocut::training
