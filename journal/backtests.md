@@ -20,6 +20,9 @@ So the main figures leave out a warm-up, by default the first half as in `train`
 
 A cluster refuses to score a row without a required field, but learns it. Leaving such rows out of only that model's measures would compare models on different rows.
 
+Row weights count in the measures too. With a tenth of the handbook's negatives at weight 10, the mean score is 0.0089 against 0.0087 with all rows; without the weights it is 0.069.
+The sample learns less: log loss 0.0348, AUC 0.863.
+
 ## One implementation of the measures
 
 `Ranking` takes groups of rows in descending order of score. `evaluate`, `train` and `draft` give it each distinct score. `ingest` has no end, so it gives it 4,001 bins of 0.01 in the logit.

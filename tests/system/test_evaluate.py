@@ -53,34 +53,39 @@ def evaluate_file(path, model, *arguments, **options):
 def compute_measures(events, max_false_positive_rate):
     """From the definitions, by comparing all pairs of rows."""
     scores, labels = events["score"].to_numpy(float), events["label"].to_numpy() == 1
+    weights = events["weight"].to_numpy(float)
     positives, negatives = scores[labels], scores[~labels]
-    true_counts = (positives >= positives[:, None]).sum(axis=1)
-    false_counts = (negatives >= positives[:, None]).sum(axis=1)
-    is_allowed = false_counts / len(negatives) <= max_false_positive_rate
+    positive_weights, negative_weights = weights[labels], weights[~labels]
+    true_weights = (positives >= positives[:, None]) @ positive_weights
+    false_weights = (negatives >= positives[:, None]) @ negative_weights
+    is_allowed = false_weights / negative_weights.sum() <= max_false_positive_rate
+    pair_orders = (np.sign(positives[:, None] - negatives) + 1) / 2
     bins = np.searchsorted([0.001, 0.003, 0.01, 0.03, 0.1, 0.2, 0.3, 0.5, 0.7, 0.9], scores)
+    bin_errors = np.bincount(bins, weights * (scores - labels))
+    precisions = true_weights / (true_weights + false_weights)
     return {
         "rows": len(scores),
         "positive_rows": len(positives),
-        "log_loss": -np.log(np.where(labels, scores, 1 - scores)).mean(),
-        "auc": (np.sign(positives[:, None] - negatives).mean() + 1) / 2,
-        "average_precision": (true_counts / (true_counts + false_counts)).mean(),
-        "recall": is_allowed.mean(),
+        "log_loss": np.average(-np.log(np.where(labels, scores, 1 - scores)), weights=weights),
+        "auc": np.average(pair_orders, weights=np.outer(positive_weights, negative_weights)),
+        "average_precision": np.average(precisions, weights=positive_weights),
+        "recall": np.average(is_allowed, weights=positive_weights),
         "threshold": positives[is_allowed].min() if is_allowed.any() else None,
-        "mean_score": scores.mean(),
-        "positive_rate": labels.mean(),
-        "calibration_error": np.abs(np.bincount(bins, scores - labels)).sum() / len(scores),
+        "mean_score": np.average(scores, weights=weights),
+        "positive_rate": np.average(labels, weights=weights),
+        "calibration_error": np.abs(bin_errors).sum() / weights.sum(),
     }
 
 
 def test_measures_are_those_of_the_scores_that_a_cluster_serves(tmp_path, start_cluster):
     payments = make_payments(1, 4000)
     payments.loc[[5, 2100, 2101, 3999], "terminal"] = None
+    payments["weight"] = np.where(payments.index < 1000, 1, payments.index % 4 / 2 + 0.5)
     path = write_payments(tmp_path / "payments.csv", payments)
     model = tmp_path / "guarded.toml"
     model.write_text(PAYMENT_MODEL + GUARDS)
-    report = evaluate_file(
-        path, model, scores=tmp_path / "scores.csv", period="5d", false_positive_rate=0.05
-    )
+    options = {"period": "5d", "false_positive_rate": 0.05, "weight_column": "weight"}
+    report = evaluate_file(path, model, scores=tmp_path / "scores.csv", **options)
 
     gateway = start_cluster(model=model, servers=3).get_gateway()
     events = payments.rename(columns={"fraud": "label"})
@@ -93,7 +98,7 @@ def test_measures_are_those_of_the_scores_that_a_cluster_serves(tmp_path, start_
     assert scores["line"].tolist() == list(range(2, 4002))
     assert report["unscored_rows"] == events["score"].isna().sum() == 4
 
-    events = events[["time", "label", "score"]].dropna()
+    events = events[["time", "label", "weight", "score"]].dropna()
     periods = [rows for _, rows in events.groupby((events["time"] // DAY - START // DAY) // 5)]
     expected_ranges = [events, events[events["time"] >= payments["time"][2000]], *periods]
     actual_ranges = [result["all_rows"], result["after_warmup"], *result["periods"]]
@@ -102,7 +107,7 @@ def test_measures_are_those_of_the_scores_that_a_cluster_serves(tmp_path, start_
         assert {name: actual[name] for name in expected} == pytest.approx(expected, rel=1e-9)
 
     trained = start_cluster(model=model, servers=1)
-    trained.run_client("train", path, label="fraud")
+    trained.run_client("train", path, label="fraud", weight_column="weight")
     assert trained.get_gateway().get_model_state() == gateway.get_model_state()
 
 

@@ -98,6 +98,7 @@ void AddEvaluateCommand(CLI::App& app) {
       ->allow_extra_args(false)
       ->required();
   AddLabelOptions(command, options.table);
+  AddWeightOption(command, options.table);
   command.add_option("--time-column", options.time_column, "Column with each event's time")
       ->required();
   command

@@ -118,6 +118,7 @@ class Backtest {
     const uint64_t end = step.begin + batch.rows.row_count();
     for (uint64_t row = step.begin; row < end; ++row) {
       batch.labels.push_back(spool_.GetLabel(row) ? 1 : 0);
+      if (spool_.has_weights()) batch.weights.push_back(spool_.GetWeight(row));
       result_.step_wait_seconds_sum += static_cast<double>(times_[end - 1] - times_[row]);
     }
     const reference::ReferenceStepResult result = reference_.ApplyStep(std::span(&batch, 1));
@@ -153,12 +154,16 @@ ModelDescription DescribeModel(const model::ModelSettings& settings) {
 Status CheckGuards(const model::GuardSettings& guards, const RowSpool& spool) {
   std::vector<bool> labels;
   labels.reserve(spool.row_count());
-  for (uint64_t row = 0; row < spool.row_count(); ++row) labels.push_back(spool.GetLabel(row));
+  std::vector<float> weights;
+  for (uint64_t row = 0; row < spool.row_count(); ++row) {
+    labels.push_back(spool.GetLabel(row));
+    if (spool.has_weights()) weights.push_back(spool.GetWeight(row));
+  }
   const auto describe_row = [&](size_t row) { return spool.FormatLines({row}); };
   Status status = CheckLabelRuns(guards.run_limits, guards.initial_run, labels, describe_row);
   status.Update(CheckFeedLimit(guards.feed_limit,
                                model::FeedUsage().CountAvailableRows(guards.feed_limit), labels,
-                               /*weights=*/{}, describe_row));
+                               weights, describe_row));
   if (status.ok()) return status;
   return MakeError(status.code(),
                    "to evaluate this file, change the limit in the model's [guards]. "

@@ -129,6 +129,7 @@ void MeasureModels(const EvaluationOptions& options, Evaluation& evaluation) {
       for (uint64_t index = range.begin; index < range.end; ++index) {
         if (!is_scored[index]) continue;
         const ScoredRow row{.score = model.backtest.scores[index],
+                            .weight = evaluation.weights[index],
                             .label = evaluation.labels[index]};
         totals.AddRow(row.score, row.label, row.weight);
         rows.push_back(row);
@@ -167,6 +168,7 @@ StatusOr<Evaluation> EvaluateModels(const EvaluationOptions& options) {
       for (uint64_t row = 0; row < spool.row_count(); ++row) {
         evaluation.line_numbers.push_back(spool.GetLineNumber(row));
         evaluation.labels.push_back(spool.GetLabel(row));
+        evaluation.weights.push_back(spool.GetWeight(row));
       }
     } else if (spool.row_count() != evaluation.times.size() ||
                HashRows(spool) != HashRows(inputs.front().spool)) {

@@ -47,6 +47,7 @@ struct Evaluation {
   std::vector<int64_t> times;
   std::vector<uint64_t> line_numbers;
   std::vector<bool> labels;
+  std::vector<float> weights;
 
   uint64_t unscored_row_count = 0;
   TimeRange after_warmup;

@@ -41,6 +41,10 @@ std::vector<std::string> ListSummaryLines(const EvaluationOptions& options,
                   "at most {:g}%.",
                   FormatEventTime(evaluation.after_warmup.start_time),
                   100 * options.false_positive_rate)};
+  if (!options.table.weight_column.empty()) {
+    lines.push_back(fmt::format("The measures are weighted by {}. The row counts are not.",
+                                api::QuoteExcerpt(options.table.weight_column)));
+  }
   for (size_t index = 0; index < evaluation.models.size(); ++index) {
     const BacktestResult& backtest = evaluation.models[index].backtest;
     lines.push_back(

@@ -64,7 +64,7 @@ void StreamBatch::AddToCounts(IngestCounts& counts) const {
     counts.served_totals[transaction.label].AddRow(score, transaction.label, /*weight=*/1);
     // One time in the future would otherwise keep all later rows out of the recent window.
     const int64_t time = std::min<int64_t>(transaction.time, std::time(nullptr));
-    counts.served_scores.AddRow(time, score, transaction.label, /*weight=*/1);
+    counts.served_scores.AddRow(time, score, transaction.label, transaction.weight);
   }
 }
 

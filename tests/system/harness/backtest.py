@@ -23,7 +23,7 @@ def serve_with_delay(
 ) -> pd.Series:
     """Learns all steps, and returns the served scores: NaN for a row that gets 400.
 
-    `events` has each row's `label` and its `time`. That and `delay` are in seconds.
+    `events` has each row's `label`, `time` and optional `weight`. Times and `delay` are in seconds.
     """
     rows: list[dict[str, Any]] = fields.to_dict("records")
     rows = [{name: value for name, value in row.items() if pd.notna(value)} for row in rows]
@@ -48,5 +48,7 @@ def serve_with_delay(
         batch: dict[str, Any] = {"producer_id": "ledger", "sequence": sequence}
         batch["transactions"] = rows[step.start : step.stop]
         batch["labels"] = events["label"][step.start : step.stop].tolist()
+        if "weight" in events:
+            batch["weights"] = events["weight"][step.start : step.stop].tolist()
         gateway.train_batch(batch)
     return pd.Series(scores, dtype=np.float32)
