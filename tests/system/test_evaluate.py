@@ -138,6 +138,19 @@ def test_models_are_measured_on_the_same_rows(tmp_path, payment_model):
     assert re.search(rf"All rows +1 +599 +\d+ +{second['all_rows']['log_loss']:.5f} ", text)
 
 
+@pytest.mark.parametrize(
+    ("label_delay", "warnings"),
+    [("2d", []), ("12d", ["its first labels arrive"]), ("30d", ["it learned nothing, because"])],
+)
+def test_untrained_scores_after_the_warmup_get_a_warning(
+    tmp_path, payment_model, label_delay, warnings
+):
+    path = write_payments(tmp_path / "payments.csv", make_payments(7, 600))
+    options = OPTIONS | {"label_delay": label_delay}
+    text = run_neurocut("evaluate", path, model=payment_model, **options).stdout
+    assert re.findall(r"Warning: (\S+ \S+ \S+ \S+)", text) == warnings
+
+
 def test_unsorted_times_are_refused_with_their_lines(tmp_path, payment_model):
     payments = make_payments(4, 300)
     payments.loc[[50, 200], "time"] = START - DAY

@@ -93,6 +93,7 @@ class Backtest {
         RETURN_IF_ERROR(CheckWorkLimit(result, row));
         result_.scores[row++] = model::ComputeScore(result.logit);
       }
+      if (result_.step_count == 0) result_.initial_version_row_count = row;
     }
     // A request names only the first row that lacks each field.
     if (LacksRequiredField(request)) RETURN_IF_ERROR(RemoveRefusedScores(begin, end));

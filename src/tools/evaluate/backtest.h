@@ -26,6 +26,7 @@ struct BacktestOptions {
 struct BacktestResult {
   // By row index. NaN for a row without a required field, which a cluster does not score.
   std::vector<float> scores;
+  uint64_t initial_version_row_count = 0;  // The rows that were scored before the first step.
   // Of the steps that were learned before the last row was scored.
   uint64_t learned_row_count = 0;
   uint64_t step_count = 0;

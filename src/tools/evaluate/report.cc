@@ -55,6 +55,12 @@ std::vector<std::string> ListSummaryLines(const EvaluationOptions& options,
                            "average.",
                            backtest.learned_row_count, backtest.max_step_rows,
                            FormatRoundedDuration(GetMeanStepWaitSeconds(backtest)))));
+    if (backtest.step_count > 0 &&
+        backtest.initial_version_row_count > evaluation.after_warmup.begin) {
+      lines.back() +=
+          fmt::format(" Warning: its first labels arrive only at {}; pass a longer --warmup.",
+                      FormatEventTime(evaluation.times[backtest.initial_version_row_count]));
+    }
   }
   if (evaluation.unscored_row_count > 0) {
     lines.push_back(fmt::format(
