@@ -22,7 +22,7 @@ controllers: 20 runs. A run counts as stopped if at most 5 batches were acknowle
 | Its zone has the link stalls of packet loss, and pauses | 13 | 0 | 8 to 12 | 1 |
 | Each node of its zone loses half of its links | 5 | 0 | 0 to 19 | 1 to 2 |
 
-The first three rows each exercise one [rule](../docs/protocol.md#election). In the last two the rules were not measured apart.
+The first three rows each exercise one [rule](#the-rules-as-of-dd71d737). In the last two the rules were not measured apart.
 The longest commit gaps after a paused, killed or cut-off coordinator stayed the same to the millisecond, over 10 seeds.
 
 ## Options
@@ -49,3 +49,19 @@ effect: its fewest batches rose from 19 to 58, and its mean stayed the same.
 - A gateway that cannot reach the coordinator needs a [relay](bug-gateway-without-coordinator-trains-nothing.md) for its batches.
 - With two gateways, a coordinator that reaches only the faulty one ties with a controller that reaches only the healthy one.
 - Connectivity counts only what arrives. TCP stalls in both directions when one is cut, but the simulation's one-way cuts do not.
+
+## The rules as of dd71d737
+
+A controller claims an epoch when the coordinator's heartbeats time out, and waits longer for each controller ahead
+of it. It also needs a **pre-vote**: a majority must report in their heartbeats that they do not hear the coordinator
+either. So one broken link causes no takeover.
+
+Heartbeats also carry each controller's **connectivity**, which is compared in this order:
+
+1. Its own disk works, and it has two-way links to a majority of controllers with working disks.
+2. That has held for some time.
+3. The view policy covers every partition, and then the number of gateways that it serves.
+4. It reaches at least half of each group.
+5. The reports of at least half of the servers reach it without repeated gaps.
+
+A candidate waits longer if another is better connected, and the coordinator resigns if that lasts.

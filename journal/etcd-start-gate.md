@@ -40,7 +40,7 @@ URL from the leader's first request.
 ## Measurements
 
 A shared 32-core virtual machine with load averages of 30 to 100, loopback, one disk.
-docs/protocol.md has the benchmark: commits take about 5 ms, a paused or killed leader costs about
+The [benchmark](#measurements) shows: commits take about 5 ms, a paused or killed leader costs about
 250 ms (worst 369 ms), and a cold start takes 0.5 s with three controllers and 1 s with five.
 
 | Experiment | Result |
@@ -70,3 +70,63 @@ docs/protocol.md has the benchmark: commits take about 5 ms, a paused or killed 
 
 - A member with a long election timeout is not replaced when the disk becomes fast again.
 - No test drops unsynced writes under a real etcd. Partly written WAL records have a unit test only.
+
+## Settings and measurements as of dd71d737
+
+### Rejoin
+
+The lowest working voter that reaches a stopped controller is the **reconfiguration leader**. For a stopped controller it marks the
+old member in the etcd key `removal`, removes it, and adds a learner. It then sends an admission that
+names the controller's token. The controller starts the learner, and reports its old copy until the learner's is newer. The
+reconfiguration leader promotes it. A raft leader that does not reach the learner hands its role to a voter that does. If a failed rejoin has left
+a vacancy, no voter may be removed, so the old member is **retired**: it gives up its address, and is removed after the promotion. Each step is derived from etcd's member list, so any voter can continue after a
+crash. Where no safe step exists, the reconfiguration leader requests a cold start. A working majority
+stops for it only after enough controllers have answered a report from after that decision.
+
+### Client
+
+A compare-and-swap is one `POST /v3/kv/txn` to the raft leader over a kept-alive connection. The
+revision is the seed's plus the key's version. Values are limited to 1.5 MB, which holds a record with the largest admin state.
+
+An operation makes up to four attempts. After a timeout the next goes to a follower, and the earlier
+attempts stay open. The timeout is 80 ms, or twice the lowest of the last four latencies if that is
+more.
+
+### Member process
+
+| Item | Setting |
+|---|---|
+| Ports | Two consecutive ones: client, then peer |
+| Security | With credentials, both ports require a certificate of the cluster's authority (TLS 1.2). Without, only loopback is accepted |
+| Binary | `../libexec/etcd` or `../bin/etcd` relative to the executable, else `PATH`. Only 3.4.23 and later 3.4 releases are accepted |
+| Lifetime | Killed by the kernel when the controller ends. It inherits no environment variable |
+| Priority | Nice -10 where permitted; `GOMAXPROCS=2` |
+| Election timeout | 160 ms, or 5 x (fsync + round trip) as measured when the member starts if that is more; at most 10 s |
+| Stalls | A member is stalled after 2 s + 5 election timeouts without a leader, or 10 s + 20 without a transaction. In the second case it is replaced, if its controller reaches all others |
+| Compaction | Every 10 s |
+| Disk | 130 MB at first, plus up to two more 64 MB WAL files |
+
+If all disks or links become slower than the election timeout, commits stop until the members are
+replaced with a longer one, in a cold start of about 35 fsyncs in a row. A member keeps its timeout, so failover stays
+slower after the cause has gone, until you [restart the controllers in turn](../docs/operations.md#restart-in-turn). Once its member has ended, a controller deletes
+the WAL file that etcd has only preallocated. If its disk is still full, it cannot store a promise, and does not count toward a cold start.
+
+### Measurements
+
+`build/bin/consensus_benchmark 3 6` and `consensus_benchmark 5 5`: values of 2 KB, loopback, one
+shared disk, on a 32-core virtual machine that was also running builds. Median / maximum, in ms:
+
+| | 3 controllers | 5 controllers |
+|---|---|---|
+| Commit | 5.1 / 59 (p99 16) | 4.7 / 29 (p99 17) |
+| Longest gap while each member in turn is paused | 247 / 327 | 248 / 331 |
+| Longest gap while each controller in turn is killed | 282 / 346 | 239 / 369 |
+| Longest gap during a rejoin | 25 / 55 | 33 / 65 |
+| Rejoin | 612 / 967 | 898 / 5,957 |
+| Cold start until the first commit | 513 / 526 | 999 / 1,051 |
+
+For a longer fault test:
+
+```
+NEUROCUT_FAULT_ROUNDS=150 NEUROCUT_FAULT_SEED=7 build/bin/consensus_test --gtest_filter='*RandomFaults*'
+```
