@@ -40,7 +40,7 @@ URL from the leader's first request.
 ## Measurements
 
 A shared 32-core virtual machine with load averages of 30 to 100, loopback, one disk.
-The [benchmark](#measurements) shows: commits take about 5 ms, a paused or killed leader costs about
+In the [benchmark](#measurements-1), commits take about 5 ms, a paused or killed leader costs about
 250 ms (worst 369 ms), and a cold start takes 0.5 s with three controllers and 1 s with five.
 
 | Experiment | Result |

@@ -10,7 +10,7 @@ from harness.workload import PROBE_ROWS, make_batch
 
 
 def add_hosts(cluster, *hosts):
-    """Follows docs/operations.md, "Add and remove nodes". Returns the new names."""
+    """Follows docs/reconfiguration.md, "Several machines". Returns the new names."""
     old_names = set(cluster.nodes)
     hosts_file = cluster.directory / "added-hosts.txt"
     lines = (f"{cluster.get_host(i)} zone-{i % 3} cores=1 {words}\n" for i, words in hosts)
