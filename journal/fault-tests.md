@@ -156,3 +156,107 @@ against 2.7 and 1.9 ms. It had no TLS, namespaces or faults, so that comparison 
   `overloaded`, and the limit then sheds up to 90% without restoring the latency. The small socket buffers and the
   replaced zone get `stale_version`, as attempts take 1 to 1.7 s. The attempt timeout is three times the typical
   duration, so a split can come too late for freshness. All three pass alone on 2 cores.
+
+## Measurements of 69433d9 and 8edea9c
+
+One run of each case on 69433d9, most with 2 partitions of 3 replicas in three zones, 3 controllers, 2 gateways, a network of
+5,000 neurons, 200 scores and 1,000 training rows a second. Eight cases ran at once on a 32-core virtual machine, where other
+work kept the load average at 30 to 70. A large network takes longer to copy and to replay.
+
+The gap is the longest time in which clients saw no new version.
+A score misses if it is late, from 50 ms, or fails. Recovery runs from the end of the fault until every
+node is healthy. A row for several variants has the highest value of each column.
+
+| Target | Required | Goal | Measured |
+|---|---|---|---|
+| Gap when one node is paused or killed | 1 s | 400 ms | 200 to 517 ms, and up to 834 ms [on 400 servers](../docs/performance.md#400-servers) |
+| Scores refused when one server or controller is paused or killed | 0 | 0 | 0 |
+| A server rejoins with an empty disk | 10 s | 5 s | 0.5 s; at most 6.1 s under [random faults](#random-faults); 11.5 s [on 400 servers](../docs/performance.md#faults) |
+| Serving again after every process is killed | 30 s | 10 s | 1.8 s, at far less than the base load |
+| At three times a passing load: on-time scores, as a share of that load | 80% | 95% | See [Overload](../docs/failures.md#overload) |
+| In that overload: requests answered or refused within 100 ms | 99% | 99.9% | See [Overload](../docs/failures.md#overload) |
+
+| Area | Case | Gap, ms | Late | Failed | Scores | Recovery, s |
+|---|---|---|---|---|---|---|
+| Servers | Paused for 2 s | 360 | 0 | 0 | 1,154 | 0.4 |
+| | Paused for 20 s | 337 | 0 | 0 | 4,848 | 0.8 |
+| | An owner paused within a step, at two stages | 395 | 17 | 0 | 2,857 | 0.3 |
+| | Runs 10 ms in every 100 | 805 | 1 | 0 | 1,952 | 0.4 |
+| | Paused for half of every second | 396 | 14 | 0 | 2,346 | 0.8 |
+| | Killed | 200 | 1 | 0 | 853 | 0.5 |
+| Torn steps | 3 of 6 owners killed after preparing, during the commit write, or after half have applied the step | 321 | 45 | 0 | 801 | 0.6 |
+| | The same with 6 partitions of 1 replica | 1,239 | 250 | 0 | 833 | 1.3 |
+| | The same with 200 of 400 owners, at 2 scores a second | 13,560 | 16 | 171 | 187 | 17.3 |
+| Coordinator | Paused for 2 s | 366 | 7 | 0 | 1,058 | 0.4 |
+| | Killed | 268 | 1 | 0 | 1,040 | 0.7 |
+| | Killed before the commit write | 517 | 16 | 0 | 1,228 | 0.8 |
+| | Killed after the commit write | 336 | 6 | 0 | 1,000 | 0.8 |
+| | Killed before the acknowledgement | 302 | 4 | 0 | 1,225 | 0.8 |
+| | A commit write loses its reply, or lands late at three stages | 374 | 15 | 0 | 1,033 | 0.2 |
+| Every process | Killed | 1,594 | 125 | 203 | 2,820 | 1.8 |
+| | Killed during a checkpoint, the restore and the replay | 1,703 | 370 | 557 | 2,367 | 2.0 |
+| Empty or old disks | A server | 246 | 3 | 0 | 1,208 | 0.5 |
+| | A controller | 473 | 30 | 0 | 1,418 | 0.6 |
+| | Every controller wiped in turn, and the recovery after that | 991 | 429 | 153 | 1,387 | 2.7 |
+| | A controller, while another lags by 100 records and the third is down for 11 s | 12,037 | 17 | 2,414 | 5,020 | 1.2 |
+| Lost copies | A group is killed | 2,357 | 19 | 508 | 3,030 | 0.5 |
+| | A zone and its gateway are replaced at other addresses | 271 | 0 | 4 | 1,820 | 1.2 |
+| | 4 of 6 servers are killed, with 1 of 3 or 2 of 5 controllers | 477 | 32 | 0 | 1,008 | 1.5 |
+| | Every process killed, and one zone wiped | 3,062 | 369 | 577 | 1,990 | 2.7 |
+| | Both checkpoint replicas wiped in turn, then every process killed | 1,326 | 469 | 185 | 5,666 | 2.1 |
+| Cuts, both ways and each way in turn | A gateway | 239 | 121 | 227 | 3,674 | 0.9 |
+| | The coordinator | 756 | 93 | 0 | 3,047 | 1.0 |
+| | The coordinator's zone, with a gateway | 668 | 69 | 151 | 4,421 | 1.1 |
+| | 4 of 6 servers | 337 | 11 | 0 | 2,852 | 1.3 |
+| | 2 of 3 controllers, for about 4 s | 4,295 | 36 | 2,652 | 4,065 | 2.0 |
+| | A group, for about 4 s | 4,258 | 175 | 2,349 | 4,202 | 1.9 |
+| Partial faults | The coordinator reaches only a replica that other zones cannot use | 1,046 | 165 | 54 | 1,391 | 0.5 |
+| | A replay while the coordinator's disk hangs | 1,886 | 389 | 273 | 1,540 | 0.3 |
+| Version order | Gateways paused in turn, wall clocks wrong by up to 300 days and jumping | 380 | 200 | 0 | 3,151 | |
+| Full or damaged disks | A server's disk is full | 1,165 | 209 | 0 | 1,012 | 1.2 |
+| | A controller's disk is full | 375 | 0 | 0 | 1,032 | 0.9 |
+| | Every controller's log corrupted, and every process killed | 2,835 | 8 | 926 | 2,780 | 4.5 |
+| | 2 of 3 checkpoint copies corrupted, truncated, incomplete or reordered, and every process killed | 1,447 | 335 | 214 | 1,598 | 2.2 |
+| Load and restarts | Flood of duplicates | 322 | 304 | 0 | 2,329 | |
+| | Flood of rows over the work limit | 327 | 17 | 0 | 2,181 | |
+| | Up to three times the capacity, with all servers on one core | 1,185 | 60,105 | 242,232 | 386,221 | |
+| | The same with a fan-out of 1,000 | 904 | 5,187 | 54,172 | 106,752 | |
+| | Every node restarted in turn | 514 | 2 | 0 | 4,192 | 0.6 |
+| | Every gateway restarted twice, at 3,000 scores a second | 209 | 557 | 0 | 38,578 | 0.5 |
+| Faults known from other systems | Socket buffers of 16 KiB, and a server wiped | 360 | 3 | 0 | 1,162 | 0.4 |
+| | Memory must not grow with the version count | 255 | 4 | 0 | 4,046 | |
+
+### Random faults
+
+`bench/faults/soak` runs `examples/small.toml` with 1,000 scores and 1,000 training rows a second, and
+starts a fault about every 7 s: a pause, kill, empty disk, old disk or cut of one node, a cut of a zone, or
+a kill of a group or of two controllers. One node of each role is never killed, so that a leak shows. The
+median of each figure in the last third may exceed that of the second third by 25%.
+
+Two runs of 8edea9c, each alone on a six-core virtual machine for 30 minutes, had 288 and 292 faults. Both passed these checks and
+every check of `verify`. The longest recovery took 6.1 s.
+
+| Median, in each run | First third | Second | Last |
+|---|---|---|---|
+| Server memory, MB | 267, 229 | 261, 234 | 233, 245 |
+| Controller memory, MB | 25, 24 | 27, 27 | 29, 28 |
+| Gateway memory, MB | 30, 29 | 31, 31 | 31, 32 |
+| Server disk, MB | 49, 48 | 62, 62 | 73, 64 |
+| Controller disk, MB | 131, 131 | 131, 131 | 131, 131 |
+| Active hidden neurons | 203, 203 | 202, 201 | 202, 201 |
+| Score p50, ms | 1.9, 1.9 | 2.0, 1.9 | 2.0, 1.9 |
+| Acknowledgement p99, ms | 50, 47 | 45, 44 | 48, 45 |
+
+Nodes keep freed memory, so these sizes are those of the worst backlog so far. A run of 5 to 25 minutes may
+fail the `learning` check: this model pulls ahead of logistic regression only after about 1.4 million rows.
+
+### Method
+
+The cases run real processes under `neurocut bench` and end with `neurocut verify`. They assert promises
+and progress, never speed. With 4 cores for each pytest worker they use fan-out 80, 200 scores and 1,000
+rows a second; with fewer, fan-out 10, 50 scores and 600 rows, which needs one idle core. Cuts use network
+namespaces with nftables, and full disks a tmpfs; those cases are skipped without root. The case
+with 400 servers needs 16 cores.
+
+For exact stages, a proxy decodes the messages between nodes and to etcd, and drops the selected ones. It
+can deliver a dropped commit write later. Links between servers, which carry training passes, bypass it by default. Kills do not drop unsynced writes; `tests/simulation` covers that.

@@ -56,3 +56,52 @@ A fixed share of a core for each server made the scrub [the largest item](transp
 
 The price is a later detection of what the line checksums miss, and an older fallback, by the same factor. Scans that an export or a rollback awaits stay unpaced.
 A pace from the core count would suit small hosts better, but would make the protocol read the machine. A scan of only the checksums would be far faster, but finds nothing that a read would not.
+
+## The rules and costs as of dd71d737
+
+Each cache line of a replica's cells and indices, or each half of one, has a CRC-32C **checksum**, which passes, steps, checkpoints and exports verify when they read the line. It detects
+every error of up to five bits or within 32 adjacent bits. It misses about one in two billion others, such as a zeroed line or one from another address.
+The checksum of a line of cells also covers a 16-bit write count that is kept elsewhere, so it detects up to 65,535 [lost writes](lost-line-writes.md) of the whole line. Each old value in the undo log has a checksum that detects three bits, and a layer's
+few bias bounds have checks that detect one. After a mismatch the server declines the request, and another replica computes it.
+
+Each server also **scrubs** its replica while steps commit. A scan compares the indices with their hashes from the time
+of loading, and recomputes the digest of each 32 MiB range of cells, keys included. A server that finds a difference in either way
+logs `found a memory error`, counts it in `neurocut_server_corruptions_total`, stops answering and leaves the view.
+
+It then **repairs** the replica in place, while its peers go on scoring and training. It replaces up to 4,096 lines that fail their checksums with a peer's, corrects single
+flipped bits in the indices, and compares every range with its committed digest. A match proves that no step has used a wrong value, and the server returns with the missing deltas.
+A server that is about 3 s behind, as after a pause, has a version that no peer holds. It corrects one flipped bit in each line, and [fails](../docs/known-issues.md#service-stops-or-a-resource-fills-up) on more.
+After a failed repair, or without a peer, it logs `discarding a corrupt replica`, loads the network again and returns like a new server. After a second error it stays `lagging` until it is restarted, unless
+its group has no other server: check its hardware.
+
+| Partition | A scan, and so the longest time to detection | Cost |
+|---|---|---|
+| Up to 15 MB | 1 s | Proportional to the size |
+| 350 MB | 19 s | About 1.2% of one core |
+| 25 GB | 25 minutes | The same pace |
+
+More than 24 servers on one host divide the pace of 24, so with 96 each scan takes four times as long.
+An error that the checksums miss can give wrong scores until then. A server that has trained since its last scan completes one without pacing
+before a state transfer or a checkpoint overwrites its memory.
+
+### If the replica has trained meanwhile
+
+| Case | Result |
+|---|---|
+| A step changes the corrupt cell, and the group has another server in the view | Each delta carries a hash of the cells that it overwrites, and a step needs two replicas that agree. The group scrubs that range at once. If the corrupt server has trained in that step, the step is repeated without it. |
+| The repair fails, and the server has computed a training pass since its last clean scan | Some rows may have had wrong gradients, if the checksums missed the error. All servers return to the [fallback](../docs/failures.md#copies) and replay the log, and **scores are refused meanwhile**. |
+| The server was alone, or a corrupt neuron id or index has entered the committed digest | The group loses its state, and the cluster [recovers](../docs/protocol.md#checkpoints-and-recovery). Until detection, a batch that changes an out-of-range value gets 503. |
+
+### Copies
+
+A server recomputes the digest of every snapshot or checkpoint that it loads, and tries another source if it is wrong.
+A server that stores such a copy stops offering it. A server writes the newest checkpoint again unless its present memory wrote that file or was loaded from it,
+and its remote replicas have the same file. A replay writes each snapshot that it passes again.
+If a writer ends before its scan, its copy of a snapshot is replaced by a scrubbed one. Without any, the snapshot stays `unscrubbed`.
+A rollback to it is still safe: one that reads a wrong copy uses another, and has the wrong one replaced.
+
+The cluster keeps two checkpoints: the newest, and an older **fallback**. A checkpoint becomes the fallback only when a
+writer of each partition has completed a scan since writing or loading it, and every server that has trained one since its version. The fallback is therefore up to two scans and two checkpoint
+intervals old, and **controllers need disk space for that much training log**: about 50 minutes with 25 GB partitions.
+
+A corrupt key or index can also crash a server, which then restarts as usual.

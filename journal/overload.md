@@ -106,3 +106,21 @@ the descriptor table. Growing the table at start-up removed those misses.
 - A load within about 1.3 times the capacity was late for up to 3 s before anything was refused ([since fixed](bug-slight-overload-refused-late.md)). At 63,000 rows a second offered and about 54,000 served,
   4% of single rows and 20% of 64-row or 65-row requests took over 100 ms. Bulk scoring has since stopped waiting for a failover, which was not measured at that load.
 - `ParseLimiter` does nothing for a few connections, whose reads are too short to delay others.
+
+## Demanding clients beside live scores
+
+`bench/faults/overload.py` measured these, three runs each, with 1 partition on a busy machine.
+Beside 400 connections that send batches as fast as they are answered, 1.1%, 1.4% and 0.7% of 5,000 scores a second missed.
+
+The next table has 3 replicas and 7 cores for the other processes. Its first row had 12,000 live scores a second, on a580aa4. The others had 10,500, on 4d18704.
+
+| One client beside live scores | Its thousand rows a second | Misses of the live scores, % |
+|---|---|---|
+| 72,000 single rows a second on one connection | 32, 26, 29 | 0, 0.06, 0 |
+| `neurocut score` | 26, 43, 28 | 0, 0, 0 |
+| Requests of 5,000 rows on 2 connections, of which 6 in 179 timed out | 12, 47, 28 | 0, 0, 0 |
+| Rows with input values of 1,000 on 8 connections | 0.8, 1.3, 1.0 | 0, 0, 0 |
+| A batch of 1,000 such rows. It gets 413, and delays other batches by seconds. | | 0, 0, 0.16 |
+| Batches of 10,000 rows on 4 connections | 10, 12, 9 | 0, 0, 0 |
+| A backfill on 400 connections; no batch of the live producer is refused | 8, 10, 6 | 0, 0, 0 |
+| 4,000 pipelined `GET /metrics` and 4,000 producer queries a second | | 0, 0, 0 |
