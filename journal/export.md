@@ -93,3 +93,58 @@ core to each of two threads. The pauses react to a training backlog, but not to 
 
 With the pauses for a training backlog, the stand-in's export at 1x took 80 s. The worst acknowledgement p99 fell from
 50 s to 1.3 s, and the worst window's misses from 4.3% to 3.2%. The machine was also quieter than in the earlier run.
+
+## An export under load
+
+```sh
+bench/partition/export_under_load.py examples/stand-in.toml --partitions 4 --replicas 3 --load 1 --output-directory /dev/shm
+```
+
+This exports during `neurocut bench`, and compares that time with the 15 s before. A load of 1 is 25,000 scores and
+40,000 training rows a second. The smaller networks are the stand-in with fewer neurons and communities. These are
+single runs on a 32-core AMD EPYC virtual machine, which had other work in the first two. The nodes, the load generator and
+the command shared the given cores, and the loads leave the servers little idle time.
+
+| Connections | Cores, partitions x replicas | Load | Time | CPU and peak memory of the command | Servers' added memory | Misses before, during | Acknowledgement p99 before, during | Longest gap between versions |
+|---|---|---|---|---|---|---|---|---|
+| 15.5 million | 4, 2 x 1 | 0.15 | 3.1 s | 1.0 s, 217 MB | 6 MB | 0, 0 | 0.6 s, 0.5 s | 0.3 s |
+| 155 million | 4, 2 x 1 | 0.15 | 30 s | 8.3 s, 310 MB | 76 MB | 0, 0.2% | 0.6 s, 1.2 s | 0.7 s |
+| 1.55 billion | 32, 4 x 3 | 1 | 80 s | 70 s, 466 MB | 1,813 MB | 0, 3.2% | 0.6 s, 1.3 s | 0.6 s |
+
+The misses are those of the worst 10 s, and the acknowledgement p99 is that of the worst second. The output went to
+memory: a disk that also holds a controller's log was not measured.
+
+In the last run, training and scoring went on throughout, but 0.4% of scores were late
+and the worst window fails gate 1. So leave some capacity for an export, and give it a gateway that is not busy with scores.
+
+### How an export works
+
+The command sends the `ExportRequest` messages of `src/wire/export.proto` to `POST /v1/export`. That
+path is internal, and may change between releases.
+
+1. One controller returns its applied batch table and the record of the same version. The command then reads the table's pages.
+2. The gateway gives every server a lease on that record's state, and renews it twice a second.
+   The command reads from every partition through that gateway, or else starts again with the next `--url`.
+3. As steps commit, each server merges their old values into the lease's undo table, and drops the steps as usual.
+4. Each thread of the command reads chunks of about 130 KiB, two at a time, from a partition's replicas in turn. It
+   reads the neurons first, and uses their ids to translate the targets of the connections.
+5. A server answers when it is idle, and otherwise once in 10 ms. While the status shows more waiting training rows
+   than the next step will take, the command pauses, for at most four fifths of the time.
+6. The command ends the lease, and checks what it wrote on at most a quarter of its cores.
+
+### Failures
+
+| Event | Result |
+|---|---|
+| A server fails | Another replica of its partition continues. |
+| A server is paused or cut off for less than 30 s | It keeps the exported version while it catches up. If it has missed a rollback, its undo table grows to every trained parameter. |
+| A gateway fails, or reaches no server of some partition | The next `--url` continues. |
+| Every replica of a partition restarts, or returns to an older checkpoint in a recovery or a rollback | The export fails. |
+| The command is silent for 60 s | The gateway stops renewing the lease, which ends 30 s later. |
+| A server's undo tables exceed both 1 GiB and a quarter of its partition's size | It ends the largest lease. The export fails if no replica has one. |
+
+Until the last chunk is read, every server keeps an undo table: one bit for each of its parameters, and about 6 bytes
+for each that has changed since the exported version, however often. `parameter_bytes` in the status includes it. One
+export reaches the limit only if about a third of a partition's parameters change while it runs.
+
+The command holds a part of 48 MiB for each thread, about 4 bytes for each neuron, and 4 bytes for every 256 connections.

@@ -73,3 +73,43 @@ with the connections until they reach their limit, at 134 million for this neuro
 | With it | 28.7%, 2,156, 36% | 31.8%, 13% |
 
 One load mixes both, so neither is within 4%. Separate constraints for the two have not been tried.
+
+## Measurements of cuts and growth
+
+All figures are from one shared 32-core AMD EPYC virtual machine that other work kept saturated. "Load" is its
+load average, so wall times are pessimistic. CPU time is user plus system time.
+
+### Cuts
+
+The figures here and under Growth are of one cut by community, in which every partition has a slice of every layer.
+`build/bin/make_network DIR --model FILE` writes a generated network with its ids shuffled inside each layer.
+`--grid-side 500` writes the geometric one, in which connections are short on a torus.
+`build/bin/metis_cut DIR --partitions W --balance-layers` runs METIS 5.1 on the whole graph, with the partitioner's limits:
+4% in each hidden layer and 25% in the input layer. The partitioner calls METIS too, so the table does not compare two
+independent methods. It shows what clustering, sampling and refinement lose against holding the whole graph. The Graph Challenge
+network is too small to be clustered or sampled.
+
+| Network | Connections | Partitions | Crossing share, two runs | METIS | Remote pairs, worse run | METIS | Memory | METIS |
+|---|---|---|---|---|---|---|---|---|
+| The stand-in's shape, 200,000 neurons in 20 communities | 15.5 million | 8 | 30.9%, 31.8% | 30.5% | 1,080,000 | 1,102,000 | 116 MB | 1,476 MB |
+| Geometric, no communities | 11.0 million | 32 | 7.4%, 7.5% | 7.4% | 363,000 | 376,000 | 158 MB | 990 MB |
+| The stand-in's shape, 100,000 neurons, no communities | 7.8 million | 8 | 82.9%, 82.9% | 83.4% | 644,000 | 648,000 | 182 MB | 773 MB |
+| Graph Challenge | 3.9 million | 8 | 49.6%, 49.6% | 47.4% | 391,000 | 427,000 | 485 MB | 593 MB |
+
+The worst layer's imbalance was at most 4.0%, and up to 5.5% with METIS. If only the total is balanced, METIS cuts
+33.6%, 6.9%, 79.2% and 5.8%, but in the last two networks one partition then holds half or all of a layer.
+
+The shuffled stand-in (20 million neurons, 1.55 billion connections) reached a crossing share of 30.1% at 400 partitions, with an
+imbalance of 4.0%. That one run took 143 s on 32 threads under `nice` at load 38 to 78, with 1,859 s of CPU and 4.4 GB.
+
+### Growth
+
+The stand-in's shape with shuffled ids, two runs each on 3 cores at load 59 to 83. `import` read a CSV file from
+`make_network --csv`.
+
+| Command | Neurons | Connections | Wall | CPU | Peak memory |
+|---|---|---|---|---|---|
+| `import` | 200,000 | 15.5 million | 4.4 s, 4.5 s | 4.6 s, 4.7 s | 136 MB |
+| `import` | 2 million | 155 million | 39 s, 46 s | 40 s, 47 s | 337 MB |
+| `partition --partitions 40` | 200,000 | 15.5 million | 3.7 s, 3.7 s | 9.2 s, 9.1 s | 178 MB |
+| `partition --partitions 40` | 2 million | 155 million | 28 s, 31 s | 81 s, 91 s | 286 MB |

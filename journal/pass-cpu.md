@@ -121,3 +121,23 @@ These figures include other changes to training. A quarter of the cluster's samp
 neurons. Scoring now spends a quarter of its time on three instructions for each visit, which add its exact 64-bit term, and a quarter on
 computing the terms. A kernel with one row in each lane would divide both by up to 8. It was not built, because a scoring pass has less
 than one active row on average.
+
+## The Graph Challenge on ab82bdc
+
+All figures are from one shared 32-core AMD EPYC virtual machine that other work kept saturated. "Load" is its
+load average, so wall times are pessimistic. CPU time is user plus system time.
+
+`taskset -c 0-1 python bench/partition/graph_challenge.py DATA` imports the Sparse DNN Graph Challenge network
+(MIT, IEEE and Amazon; 120 layers of 1,024 neurons), serves it on 8 partitions with 1 replica, and scores its first
+1,200 inputs. The 19 rows with a positive logit are exactly the published truth. Cut to 5 layers, the logits differ
+from SciPy's in float64 by at most 5.7e-6 of `max(logit, 1)`.
+
+| 1,200 inputs on the same 2 cores, five runs of ab82bdc in turn with GraphBLAS at load 67 | Wall | CPU of the servers |
+|---|---|---|
+| 8 partitions, one HTTP request | 0.17 to 0.23 s | 0.17 to 0.20 s |
+| 8 partitions, `--request-rows 50` on 4 connections | 0.14 to 0.22 s | 0.11 to 0.20 s |
+| `--partitions 1`, one request | 0.14 to 0.18 s | 0.11 to 0.18 s |
+| SuiteSparse:GraphBLAS 9.4.5, as one float32 batch in one process (all 15 runs) | 0.13 to 0.19 s | 0.22 to 0.33 s |
+
+In the median, 8 partitions take 1.3 times as long as GraphBLAS, HTTP and JSON included, and one partition takes no longer.
+These runs predate the [memory checksums](../docs/failures.md#memory-errors).
