@@ -132,3 +132,12 @@ The simulator has now mispredicted twice, and one machine has neither steal time
 2. Which of the candidate changes to scores and steps gain on real hosts? A temporary patch switches each one every second, or every second step, within one run.
 
 Both depend on the groups of ten and on the slowest of 400 machines, so the cluster is the same as before.
+
+## The questions for the sixth run
+
+In the fifth run, every variant of the score path that added messages lost, and an overloaded coordinator removed healthy servers until training collapsed.
+
+1. Do fewer messages, or cores that never sleep, shorten scores?
+2. Does training keep its rate in an overload with the new rules for removals, and what does each rule gain?
+
+Both compare variants within one run, so 223 servers are enough. With 37 other machines, that is just above the 256 up to which the tunnel stalls every 2 s.
