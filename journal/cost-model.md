@@ -102,3 +102,29 @@ The first two items were measured a few commits earlier, before new models had `
 
 The small model is barely trained, and its last layer had about a third of the changes, against 4% in a prototype's count on
 the trained stand-in. So it overstates that stage's share of training.
+
+## The model as of dd71d737
+
+Several `--noise` profiles or seeds print only tables, with each step's
+[phases and delays](../docs/operations.md#what-delays-steps). `noisy` has the [steal times of shared hosts](noisy-hosts.md), and stalled links.
+`wakeups` instead delays each [wakeup of a thread](wakeup-delays.md) on the gateways' and controllers' hosts, which fits the measured scores better.
+
+`--help` lists the faults. A cluster has recovered from one
+once it serves scores and commits with every server in the view; loading the network takes almost no simulated time.
+
+The costs are `ClusterOptions::costs`, which other runs leave unset. The defaults, in `tests/simulation/cost_model.h`, describe
+the virtual machines of [performance.md](../docs/performance.md). A message queues for four threads:
+
+```
+event loop -> network thread -> dial, if the link is closed -> link delay -> network thread -> event loop
+```
+
+Each thread is charged for the message and its bytes. A server's two threads share one core, and other nodes have a core
+for each. The event loop is also charged for the visits, gradients and changes in `Node::GetWorkCounters`, so a faster kernel
+needs a lower `--visit-ns`. Machines differ in speed, and stall for some milliseconds at random.
+
+The model is a small copy of the stand-in with nearly as many visits in a row. Each simulated row is charged as `--row-scale`
+rows, in work and in payload bytes, and passes have that many times fewer rows. That overstates a step's gradients and changes, and makes slices longer; `--row-scale 1`
+avoids both, and takes minutes.
+
+Client requests, etcd and disk jobs are charged no CPU time.

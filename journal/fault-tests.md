@@ -260,3 +260,10 @@ with 400 servers needs 16 cores.
 
 For exact stages, a proxy decodes the messages between nodes and to etcd, and drops the selected ones. It
 can deliver a dropped commit write later. Links between servers, which carry training passes, bypass it by default. Kills do not drop unsynced writes; `tests/simulation` covers that.
+
+## The independent checker on 29 machines
+
+One run of `tests/promises/record_history.py` used 7 partitions x 6 replicas on 29 machines in three zones, with two clients. Its five minutes had real
+power losses (of a zone, of every machine, and again during the recovery), two-way and one-way partitions, pauses,
+a wiped zone and clocks that were wrong by up to 400 days. No rule was violated in 76,120 scoring responses and 27,633
+acknowledgements, and service stopped only for faults that [failures.md](../docs/failures.md) says stop it.

@@ -124,3 +124,24 @@ loses, and a first stage of under 16 partitions is not filtered.
 | Rows at their entropy, 5.7 bits in place of 7 | 400 bytes by count, for about as much CPU as they cost. Not built |
 | A dictionary on each link of the activations that the receiver has | After 10 and 40 passes of one version, 31% to 34% and 41% to 47% of the distinct hidden activations had been seen before, and 60% to 70% of the neurons after 40. With the cache, that would give an estimated 0.57 of the bytes. But a request could no longer be hedged, resent or dropped unread, and a corrupt entry would persist. Not built |
 | Output weights and the last layer only when `max_active` binds | 7% by the first table of this entry, but a pass in which it binds would run twice. Not built |
+
+## The rules as of dd71d737
+
+- **Lists.** A payload has each distinct pair of a neuron and a value once, with the rows in which it occurs. Backward
+  payloads name a neuron by its position in those lists.
+- **Sources.** A partition gets only the layers that feed it. Unless nearly every neuron reaches every reader, a reply
+  also has each neuron's destinations, and the router filters by them. Partitions that are equal modulo 64 share a
+  destination bit.
+- **Inputs.** If many partitions read the inputs after the first stage, their owners return them with destinations. If the
+  first stage has many partitions too, each router caches those masks, in up to 4 MB. A cached input then goes only to its
+  owner and to the partitions that it has a connection into; any other goes to the whole stage.
+- **Unknown sources.** If a cluster's copy of a network directory lacks `connected_layers`, its servers name the layers
+  that they need in their replies to the first stage.
+- **`max_active`.** A partition keeps its own largest activations. If the layer has several partitions, each returns them
+  with their output weights, and the router selects and sums. The backward request names those that were removed.
+- **Work limit.** A partition counts a row's connections into a layer before it visits them, and stops the row if its own
+  count exceeds the limit. The router decides from the sums, and stops the row, or its training slice, in later stages.
+- **Work budget.** A pass of several rows ends, with no gradient, once its visits, sources and active neurons exceed its
+  budget. A server checks its share after each slice.
+- **Slices.** `ComputeSlice` and `EncodeShards` return after about 0.3 ms of counted work, and at
+  least one row of one layer. Threads that share a request each evaluate a contiguous range of its rows.

@@ -14,7 +14,7 @@ counts are exact. "Small network" below is the stand-in at an eighth of its size
 ## Result
 
 Medians of three rounds on the stand-in, before (2133787) and after, run one after the other, for one
-row and one replica of every partition. [docs/architecture.md](../docs/architecture.md#the-engine) has the commands.
+row and one replica of every partition. [The last section](#phases-as-of-dd71d737) has the command.
 
 | Phase | us, 40 partitions | Bytes | us, 8 partitions | Bytes |
 |---|---|---|---|---|
@@ -77,3 +77,23 @@ time, and decoding one integer, 21 instructions, takes 3 ns here.
 - Row totals take 16 bytes for each server, each way. Exact work counts need about 12.
 - The gradient table still grows in one call, though it now starts at a size estimated from the last
   step. Discarding a staged step is still one call.
+
+## Phases as of dd71d737
+
+```
+ninja -C build step_benchmark
+build/bin/step_benchmark examples/stand-in.toml --no-avx512 --round-steps 2 --trainers 10 --step-passes 40 --pass-rows 500
+```
+
+These steps have 20,000 rows, on 22 + 13 + 5 partitions. A figure is the median of five rounds for one row, summed over one
+replica of every partition, on one core of a busy AMD EPYC virtual machine. Times vary by up to 40%. `--threads` sets the
+number of threads.
+
+| Phase | Done by | us | Bytes |
+|---|---|---|---|
+| Forward pass | The router and one replica | 110 | 7,680 |
+| Backward pass and gradient sums | The router and one replica | 16.9 | 582 |
+| Sort and encode gradients | One replica | 5.2 | 1,264 |
+| Merge, update, digest, encode the delta | One replica | 7.8 | 520 |
+| Decode and prepare the deltas | Every replica | 5.1 | |
+| Cut and read an increment, every second step | Each replica that writes checkpoints | 6.3 | 893 |
