@@ -85,3 +85,34 @@ multiplications and a division. Whole rows are no faster than before: 20.4 and 1
 The pass still grows with the whole network. Drawing hub connections at their target would remove it, but then no source's
 row could be generated by itself, which the reference needs. At 40 partitions a large share of all sources has a
 connection into each partition anyway.
+
+## Measured shape and loading time
+
+All figures are from one shared 32-core AMD EPYC virtual machine under other load.
+
+### The stand-in's shape
+
+`build/bin/model_shape examples/stand-in.toml 8 40 400` counts every connection. Visits are those of 2,000
+generated rows at the initial version. Here every partition has a slice of every layer.
+
+The stand-in has 20,000,000 neurons and 1,546,503,633 connections, and its largest fan-out is 3,303. A row visits
+13,562 connections on average, and 115,839 in `examples/wide.toml`.
+
+| Partitions | Crossing, stored | Crossing, visited | Largest partition / mean, stored | Largest / mean, visited |
+|---|---|---|---|---|
+| 8 | 26.3% | 26.9% | 1.00 | 1.13 |
+| 40 | 29.4% | 30.0% | 1.02 | 1.51 |
+| 400 | 30.0% | 30.7% | 1.14 | 7.10 |
+
+Visits are less even than stored connections because a frequently active neuron sends 70% of its visits to its own
+partition. Which neurons those are depends on the traffic.
+
+### Loading a partition
+
+`build/bin/model_load MODEL PARTITION_COUNT --uniform` on one core. `examples/large.toml` is the stand-in with ten times the neurons
+and communities. A server tests the hub draws of every source, so the time depends more on the network than on the partition.
+
+| Model | Partitions | Loading | First digest |
+|---|---|---|---|
+| `examples/stand-in.toml`, 3 runs | 40 | 2.2 to 3.2 s | 0.3 to 0.6 s |
+| `examples/large.toml`, 2 runs | 48 | 21 to 23 s | 4.6 to 5.5 s |

@@ -95,7 +95,7 @@ work kept the load average between 14 and 75. Repeated runs differed by up to a 
   in these runs; [Large batches](#large-batches) has the figures for several passes.
 - CPU figures come from one kind of load alone, and include the fixed cost of passes and steps, which dominates the
   gateway's at these rates. At 2x, on a network with a fan-out of 1, one gateway used 1.0 cores.
-- Start-up and rejoin follow the partition's size: at 2 x 2, one thread [generates](../docs/model.md#loading-a-partition)
+- Start-up and rejoin follow the partition's size: at 2 x 2, one thread [generates](generator.md#loading-a-partition)
   773 million connections, which took 32 of the 43 s. That layout misses the target of 30 s.
 - A short `verify` mostly generates the network. [Verification](../docs/benchmark.md#speed) has the rate of a long one.
 

@@ -75,3 +75,19 @@ the runs are too short to show that it grows. In the reference's run of 12 milli
 The settings stay in `examples/stand-in.toml` and are not defaults. They were not tried on real data, and on 500,000 neurons
 with steps of 2,000 rows they led by only 0.02 after 4 million rows and by 0.3 after 16 million. Over those 8,000 steps activity
 stayed at 64, while the gradients fell from 340 to 201 and the first layer's threshold from 0.54 to 0.45.
+
+## Learning on generated traffic
+
+`build/bin/model_learning examples/stand-in.toml --rows ROWS --step-rows STEP` trains the reference. Losses are
+score-before-learn log losses, and all figures are means for each row, up to the end of the run. The baseline is
+logistic regression: the same inputs and rates with no hidden layers.
+
+| Rows in a step | Traffic `--seed` | Rows measured | Loss | Baseline | Visits | Connections with a gradient | Active in each layer |
+|---|---|---|---|---|---|---|---|
+| 6,000 | 3 | 9 to 12 million | 0.0986 | 0.0995 | 12,905 | 237 | 64, 64, 64 |
+| 40,000 | 5 | 27 to 36 million | 0.0906 | 0.0916 | 13,043 | 264 | 64, 64, 64 |
+
+Each line is one run. The lead is small, because few pairs of inputs share a target in the sparse layers.
+`examples/stand-in.toml` sets its own initial weights and hidden-layer rates: with the defaults, the first line's lead
+is 0.0003 and 157 connections carry a gradient. Thresholds and the number of gradients fall slowly as training goes
+on, and runs of hours have not been measured.
