@@ -119,3 +119,40 @@ Single runs. The log loss is that of the second half, and the score is the mean 
 
 The 30 inputs of a failed join could have overshot together, but did not. The drafts of stops, vocabulary, and the generated tables of 20, 100 and 400 fields got no such key. The other
 tables of the accuracy page were not drafted again.
+
+## Further accuracy figures
+
+[accuracy.md](../docs/accuracy.md) has the method.
+
+### Longer label delays
+
+With `train --step-rows`, on the second half. A table that has only a few steps favours Vowpal Wabbit.
+
+| Table | Rows in a step | neurocut | Vowpal Wabbit | With `-q ::` | All rows, against the better one |
+|---|---|---|---|---|---|
+| fertility | 4,000 | **0.6429** | 0.6449 | 0.6439 | 0.6620 against 0.6463 |
+| fertility | 40,000 | 0.6467 | 0.6449 | **0.6438** | 0.6937 against 0.6523 |
+| generated 20 | 4,000 | **0.2433** | 0.2534 | 0.2612 | 0.2534 against 0.2617 |
+| generated 20 | 40,000 | 0.2569 | **0.2566** | 0.2656 | 0.2699 against 0.2942 |
+
+### Changes since `e6a0ecc`
+
+`draft` has changed, `train` takes [larger steps](file-steps.md#steps-that-grow), and the [feed limit](../docs/guards.md#feeds-of-one-label) can lower the weights of rows.
+Each version used its own `draft` here. A range spans repeated runs of `e6a0ecc`, whose steps depend on timing. The sales and the handbook are tuning tables.
+
+| Table | Second half: `e6a0ecc` | `6d2ff957` | All rows: `e6a0ecc` | `6d2ff957` |
+|---|---|---|---|---|
+| generated 3 | 0.1922 | 0.1921 | 0.1984 | 0.1984 |
+| generated 400 | 0.2331 | 0.2332 | 0.2370 | 0.2370 |
+| generated 100 | 0.1245 | 0.1245 | 0.1194 | 0.1194 |
+| generated 20 | 0.2389 | 0.2393 | 0.2455 | 0.2460 |
+| generated 20, steps of 4,000 rows | 0.2406 to 0.2430 | 0.2418 | 0.2494 to 0.2532 | 0.2566 |
+| generated 20, steps of 40,000 rows | 0.2501 | 0.2515 | 0.2642 | 0.2658 |
+| generated 6 | 0.2178 | 0.2189 | 0.1733 | 0.1739 |
+| The audited sales, shuffled | 0.0962 | 0.0891 | 0.1244 | 0.1197 |
+| The handbook's 1,754,155 payments: customer, terminal and amount, by time | 0.0130 to 0.0132 | 0.0137 | 0.0120 | 0.0122 |
+
+The feed limit causes the handbook's rise: with `feed_burst_rows` 0 or 16 instead of the drafted 8, the losses are 0.0129 and 0.0119. A higher limit also admits more of a feed of chargebacks.
+It does not cause the rise with steps of 4,000 rows, where the loss of all rows is 0.2595 without it.
+
+The 12 public tables have not been run with the feed limit. Before it, [on another shuffle](model-draft.md#accuracy-after-these-changes), today's `draft` lowered churn's loss by 7% and raised no other by over 1%.

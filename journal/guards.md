@@ -238,3 +238,26 @@ Callgrind found it later, and also why `neurocut score` used more client CPU. St
 
 **Training accepts such rows.** The transactions that were scored during an outage get their labels later, when the requirement is back. Refusing them would lose labels that cannot be replaced,
 and stop a feed that cannot skip a batch. They are also the only thing that teaches the model what an absence means. A feed that drops a field by mistake raises the alert `FieldMissing`.
+
+## The buckets and their results as of dd71d737
+
+- The capacity is the error of `feed_burst_rows` usual frauds, each counted as at least 0.375.
+- The usual error comes from the model's last few hundred frauds, and the margin is at least a quarter of it. So the limit follows a lasting rise.
+- An attack wave has something in common, such as its terminals. Once the model has learned that, its rows have no error and take nothing.
+- Good rows that arrive ahead of their frauds fill the bucket beyond its capacity, until frauds arrive. So a late batch can restore the scores.
+- A second bucket limits the good rows. While frauds arrive at under half of both their drafted rate and their usual error, the surplus of good rows gets a lower weight.
+  It admits the good rows that normally come with twice `feed_burst_rows` frauds.
+
+Within the limits, the scores still follow the labels. On the Fraud Detection Handbook, with about 15 false declines in 9,906 good payments:
+
+| Sent | Without the limit | With it |
+|---|---|---|
+| 900 chargebacks with 10% good rows | 8,234 false declines | 19 |
+| 1,400 chargebacks with 70% good rows | 2,636 | 28 |
+| 1,400 chargebacks with 90% good rows | 156 | 78 |
+| 30,000 good rows without their chargebacks: the frauds over 0.5 among 94, which were 60 | 52 | 59 |
+| A wave of 4% of the rows on 5 terminals: its mean score after 2,000 rows | 0.96 | 0.99 |
+| The same on 100 terminals, after 6,000 and 20,000 rows | 0.77, 0.93 | 0.34, 0.97 |
+| A wave of 30% on 100 terminals, after 5,000 rows | 0.97, with 681 false declines | 0.13, with 26 |
+
+The largest rise of the mean score on three tables was 3.1 times, and the largest rise of false declines from 0 to 2.7% of the good rows.

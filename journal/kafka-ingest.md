@@ -77,3 +77,25 @@ The lookups raised it to 1.57 GB.
   C++ interface would have skipped the part most likely to be wrong, which is how librdkafka reports markers and ends. So the tests have a broker of 300 lines that speaks the wire protocol.
 - The mock takes 3 s to form a group, and silently drops a member with a shorter session timeout.
 - Two stalls at 100 partitions were faults of the benchmark. Its proxy did not record offsets, so idle partitions started again; and its broker ignored `fetch.max.bytes`.
+
+## Throughput and accuracy
+
+One process, with rows of 48 categorical fields and a linear model. The machine was a 32-core AMD EPYC, which also ran the broker and the cluster. It was otherwise idle for the first row, and had a load average of 30 to 90 for the others.
+
+| `bench/ingest/measure_ingest.py` | Cores | Thousand rows a second | Peak memory |
+|---|---|---|---|
+| `--rows 8000000 --servers 8 -- --step-rows 10000` | 32 | 199 | 0.6 GB |
+| `--rows 2000000 --discard`, where a proxy acknowledges the batches | 4 | 180 to 208 | 0.5 GB |
+| The same with `--partitions 100` | 4 | 133 | 1.2 GB |
+| The same with `--labels 20000` | 4 | 76 | 0.5 GB |
+| `--rows 2000000 --labels 100000000`, where each row finds a label at a random position | 4 | 24, after 11 minutes of loading | 1.6 GB, with a table of 1.9 GB |
+
+`ingest` takes about 9 µs of CPU for such a row, on up to four threads. The cluster takes more, so to catch up quickly, raise `--step-rows`; large steps learn less well.
+
+`bench/ingest/compare_late_labels.py` ran on the Fraud Detection Handbook's 1.75 million simulated payments, with customer, terminal and amount. Each fraud became a chargeback within a delay of 7 days.
+Both models scored each day after learning the rows that were over 7 days old. In the second half:
+
+| Model | Log loss | AUC |
+|---|---|---|
+| `ingest`, joining the chargebacks | 0.0311 | 0.879 |
+| `train` on daily files of joined rows | 0.0312 | 0.878 |
