@@ -48,6 +48,11 @@ A run that skipped rows by id or statement gives no such proof, because the skip
   Not found: a copy whose fields have changed too, another parser that misses the nearest float64, and a few ids that were rounded to 15 digits and then written as a float64's exact value.
 - A table that was cast to float32 was learned again, with all its ids over 2^24 changed. A rounding key would halve the remembered ids of most tables, and would miss a copy whose times were cast too.
   A cast changes a whole column, so the rule on the column now counts the zero bits of float32 values as it counts zero digits. Ids of under eight significant digits are no evidence, or a counter in steps of ten would be refused.
+- One to three float32 ids are no evidence by themselves: refusing them would refuse one in 8 to 64 files of one nine-digit id. But few such ids have few originals, so `train` now queries each of those with the row's values.
+  It stores nothing, and an ordinary file with any other large id sends no query. Still learned twice: an original after its copy, and a few copies among exact ids. Both would need a further query for every row
+  of most tables, and would refuse equal neighbours of a counter.
+- An id that was printed with `%.16g` and expanded again has another nearest float64 than its original, so the float64 key missed it. The 15-digit key now has a third content, for zeros after the 16th digit, and any two conflict.
+  Giving it the content of a 15-digit id would hide a spreadsheet's copy of times in microseconds. It costs a long id one more query.
 - An empty model learned the overlap of two files of one command twice. Overlapping time ranges alone are no evidence, since part files interleave, and equal rows without a time are none either.
   An equal row with an equal time is, and so is a file that is a prefix of another. `--assume new` does not override that, because jobs beside a stream always pass it.
 - A remembered statement counted as proof, and so overrode a later statement that corrected it.

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <tuple>
 
+#include "base/bytes.h"
 #include "tools/file_training/cluster_queries.h"
 
 namespace neurocut::tools {
@@ -25,6 +26,36 @@ runtime::RowMatch CompareRows(const RowSpool& spool, uint64_t row, uint64_t earl
     }
   }
   return match;
+}
+
+// Returns the `new_rows` with a doubtful id that have the values of a learned row with one of its
+// originals.
+StatusOr<std::vector<uint64_t>> FetchFloat32Matches(BlockingClient& client, const RowSpool& spool,
+                                                    const std::vector<bool>& new_rows) {
+  std::vector<runtime::RowKey> keys;
+  std::vector<uint64_t> key_rows;
+  for (const SpooledFile& file : spool.files()) {
+    for (const Float32Id& id : file.doubtful_ids) {
+      if (!new_rows[id.row_index]) continue;
+      for (const std::string& original : id.ListOriginals()) {
+        for (const runtime::RowKey key : spool.ListKeys(id.row_index)) {
+          if (HashBytes(original) == key.id) continue;
+          keys.push_back({HashBytes(original), key.content});
+          key_rows.push_back(id.row_index);
+        }
+      }
+    }
+  }
+  std::vector<uint64_t> indices(keys.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  ASSIGN_OR_RETURN(const auto matches, FetchRowMatches(client, keys, indices));
+  std::vector<uint64_t> rows;
+  for (const uint64_t index : indices) {
+    // The keys have the spelling of another id.
+    if (matches[index] == kRespelledId) rows.push_back(key_rows[index]);
+  }
+  rows.erase(std::ranges::unique(rows).begin(), rows.end());
+  return rows;
 }
 
 }  // namespace
@@ -124,6 +155,7 @@ StatusOr<std::vector<uint64_t>> IdMatcher::FetchRoundingMatches(BlockingClient& 
       rows.push_back(row);
     }
   }
+  if (rows.empty() && has_learned_ids) return FetchFloat32Matches(client, spool_, new_rows);
   return rows;
 }
 

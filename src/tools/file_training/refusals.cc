@@ -66,7 +66,7 @@ Status MakeRoundedIdsError(const RowSpool& spool, const std::vector<uint64_t>& r
       StatusCode::kAlreadyExists,
       "{}: the label, fields and time equal those of a learned row or of another line, and one of "
       "the two ids in the column {} is the other rounded to 15 digits, as by a spreadsheet, or to "
-      "a float64. Remove "
+      "16 digits, a float64 or a float32. Remove "
       "the repeated rows, and import the column as text. Pass --assume exact-ids if these are "
       "different events",
       spool.FormatLines(rows), api::QuoteExcerpt(spool.id_column()));

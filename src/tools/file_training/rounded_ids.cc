@@ -26,7 +26,12 @@ constexpr uint64_t kMinPrefix = 100'000'000'000'000;
 constexpr double kMinDigitCountOfFile = 4;
 constexpr double kMinDigitCountOfRun = 20;
 constexpr double kMinSharedFloat = 0x1p53;
-// The content of a float64 key is this plus the FloatFormat. That of a 15-digit key is 0 or 1.
+// These bound the number of originals that are queried.
+constexpr size_t kMaxDoubtfulIdCount = 32;
+constexpr float kMaxDoubtfulId = 0x1p37F;
+// The content of a 15-digit key: the digit after which the id has only zeros.
+enum PrefixKeyContent : uint8_t { kExactContent, kFifteenDigitContent, kSixteenDigitContent };
+// The content of a float64 key is this plus the FloatFormat.
 constexpr uint64_t kFloatKeyContent = 4;
 
 // The ids with one prefix and one suffix size.
@@ -92,9 +97,10 @@ void MarkCounterIdsAsExactFloats(std::span<LongId> file_ids) {
     }
   }
   for (LongId& id : file_ids) {
-    if (id.float_format == LongId::FloatFormat::kNone) continue;
+    if (id.float_format == LongId::FloatFormat::kNone && !id.has_sixteen_digits) continue;
     const auto has_id = [&](int offset) { return floats_by_id.contains(id.low_bits + offset); };
     const bool is_in_run = has_id(1) ? has_id(2) || has_id(-1) : has_id(-1) && has_id(-2);
+    if (is_in_run) id.has_sixteen_digits = false;
     if (is_in_run && run_counts[id.nearest_float] == 1)
       id.float_format = LongId::FloatFormat::kNone;
   }
@@ -113,6 +119,7 @@ LongId LongId::Parse(std::string_view normalized_id) {
   const std::string_view value =
       suffix.substr(std::min(suffix.find_first_not_of('0'), suffix.size()));
   if (value.empty()) id.suffix = Suffix::kZero;
+  id.has_sixteen_digits = suffix.size() > 1 && suffix.find_last_not_of('0') == 0;
   if (value == "1") id.suffix = Suffix::kOne;
   if (suffix.find_first_not_of('9') == std::string_view::npos) id.suffix = Suffix::kMaximum;
   for (const char digit : digits) id.low_bits = 10 * id.low_bits + (digit - '0');
@@ -131,7 +138,9 @@ void LongId::AppendRoundingKeys(uint32_t value_hash, KeyList& keys) const {
   const auto make_key = [&](IdRange range) {
     return runtime::RowKey{
         .id = HashBytes(ViewBytes(std::array{range.first, range.second, uint64_t{value_hash}})),
-        .content = may_be_rounded() ? 1U : 0U};
+        .content = may_be_rounded()     ? kFifteenDigitContent
+                   : has_sixteen_digits ? kSixteenDigitContent
+                                        : kExactContent};
   };
   if (is_long()) keys.push_back(make_key(GetRange(*this)));
   // Some programs truncate, and others round to the nearest.
@@ -146,7 +155,7 @@ void LongId::AppendRoundingKeys(uint32_t value_hash, KeyList& keys) const {
 
 KeyList ListCounterpartKeys(runtime::RowKey rounding_key) {
   const auto [id, content] = rounding_key;
-  if (content < kFloatKeyContent) return {{id, content ^ 1}};
+  if (content < kFloatKeyContent) return {{id, (content + 1) % 3}, {id, (content + 2) % 3}};
   // Each other format, because an original may itself be a float64.
   return {{id, content ^ 1}, {id, content ^ 2}, {id, content ^ 3}};
 }
@@ -197,12 +206,30 @@ void Float32IdFinder::AddId(uint64_t row_index, std::string_view normalized_id) 
   if (digits != FormatInteger(value, std::chars_format::scientific) &&
       digits != FormatInteger(value, std::chars_format::fixed, 0) &&
       digits != FormatInteger(double{value}, std::chars_format::scientific)) {
+    are_ids_doubtful_ = false;
     return runs_.AddIrregularId();
+  }
+  are_ids_doubtful_ &= doubtful_ids_.size() < kMaxDoubtfulIdCount;
+  if (are_ids_doubtful_ && value < kMaxDoubtfulId) {
+    doubtful_ids_.push_back({row_index, value, normalized_id.starts_with('-')});
   }
   if (std::exchange(previous_value_, value) != value &&
       digits.find_last_not_of('0') + 1 >= kMinSignificantDigitCount) {
     runs_.AddRegularId(row_index, (std::ilogb(value) + 1 - kBitCount) * std::log10(2.0));
   }
+}
+
+std::vector<Float32Id> Float32IdFinder::ListDoubtfulIds() const {
+  return are_ids_doubtful_ ? doubtful_ids_ : std::vector<Float32Id>();
+}
+
+std::vector<std::string> Float32Id::ListOriginals() const {
+  std::vector<std::string> ids;
+  const auto end = static_cast<int64_t>(std::nextafter(magnitude, kMaxDoubtfulId));
+  for (auto id = static_cast<int64_t>(std::nextafter(magnitude, 0.0F)); id < end; ++id) {
+    if (static_cast<float>(id) == magnitude) ids.push_back(std::to_string(is_negative ? -id : id));
+  }
+  return ids;
 }
 
 std::optional<uint64_t> FindRoundedRun(std::span<const LongId> file_ids) {

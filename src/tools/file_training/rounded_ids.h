@@ -8,7 +8,9 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "runtime/row_key.h"
 
@@ -39,13 +41,14 @@ struct LongId {
   uint32_t suffix_size = 0;
   Suffix suffix = Suffix::kOther;
   FloatFormat float_format = FloatFormat::kNone;
+  bool has_sixteen_digits = false;  // The 16th digit is not 0, and is followed only by zeros.
 };
 
 // For a result of AppendRoundingKeys, returns the keys that the row's copy or original may have.
 KeyList ListCounterpartKeys(runtime::RowKey rounding_key);
 
-// Clears may_be_rounded() and float_format of each id that the adjacent values in `file_ids` show
-// to be part of a counter. Consecutive rows of a counter may have equal values.
+// Clears may_be_rounded(), float_format and has_sixteen_digits of each id that the adjacent values
+// in `file_ids` show to be part of a counter. Consecutive rows of a counter may have equal values.
 void MarkCounterIdsAsExact(std::span<LongId> file_ids);
 
 // Finds a run of a file's ids that are more regular than chance explains.
@@ -63,14 +66,27 @@ class RegularRunFinder {
   bool has_irregular_id_ = false;
 };
 
+struct Float32Id {
+  // The integers that a cast to float32 turns into `magnitude`, as normalized ids.
+  std::vector<std::string> ListOriginals() const;
+
+  uint64_t row_index = 0;
+  float magnitude = 0;
+  bool is_negative = false;
+};
+
 // Finds ids that were cast to float32. A cast changes a whole column, and often the times too.
 class Float32IdFinder {
  public:
   void AddId(uint64_t row_index, std::string_view normalized_id);
   std::optional<uint64_t> FindFirstRow() const { return runs_.FindFirstRow(); }
+  // The ids over 2^24, if they are all float32 values, but too few to show a cast.
+  std::vector<Float32Id> ListDoubtfulIds() const;
 
  private:
   RegularRunFinder runs_;
+  std::vector<Float32Id> doubtful_ids_;
+  bool are_ids_doubtful_ = true;
   float previous_value_ = 0;
 };
 

@@ -157,6 +157,7 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
   const auto long_ids = std::span(long_ids_).subspan(std::min(file.begin, long_ids_.size()));
   if (const auto index = FindRoundedRun(long_ids)) file.rounded_id_row = file.begin + *index;
   file.float32_id_row = float32_ids.FindFirstRow();
+  file.doubtful_ids = float32_ids.ListDoubtfulIds();
   MarkCounterIdsAsExact(long_ids);
   file.spelling_error = CheckSpellings(
       features, spellings, {file.row_count() - file.positive_count, file.positive_count});

@@ -31,6 +31,7 @@ struct SpooledFile {
   Status spelling_error;                   // See SpellingCounter.
   std::optional<uint64_t> rounded_id_row;  // See FindRoundedRun.
   std::optional<uint64_t> float32_id_row;  // See Float32IdFinder.
+  std::vector<Float32Id> doubtful_ids;     // Likewise.
 };
 
 // A validated copy of all rows of a command's inputs, in an unnamed temporary file. It lets a pipe

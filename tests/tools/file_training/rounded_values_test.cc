@@ -91,6 +91,9 @@ TEST_F(RoundedValuesTest, SingleRoundedIdIsRefusedInEitherOrderAndWithinAFile) {
       {"9876543210987655001", "9876543210987655000"},
       {"9876543210987655001", "9876543210987655200"},
       {"9876543210987655168", "9876543210987655000"},
+      {"4111222233334441577", "4111222233334441000"},  // 16 digits.
+      {"4111222233334441977", "4111222233334442000"},
+      {"411122223333444200", "411122223333444000"},
       {"6295451486778761695", "6295451486778761216"},  // As pandas parses it.
       {"22345678901234567890", "22345678901234569216"},
       {"99999999999999999999999", "99999999999999991611392"}};
@@ -229,6 +232,27 @@ TEST_F(RoundedValuesTest, CopyWithFloat32IdsIsRefused) {
     }
   }
   EXPECT_EQ(service.GetAppliedLogits().size(), 300);
+}
+
+TEST_F(RoundedValuesTest, SingleFloat32CopyOfALearnedRowIsRefused) {
+  // The exact value of the float32, and its shortest digits.
+  for (const auto& [id, copy_id] :
+       std::to_array<std::pair<size_t, size_t>>({{16'777'219, 16'777'220},
+                                                 {123'456'789, 123'456'792},
+                                                 {987'654'321, 987'654'340},
+                                                 {50'000'000'123, 50'000'000'000}})) {
+    ASSERT_EQ(TrainRows(FormatRow(id, "1")).value().applied_row_count, 1);
+    EXPECT_THAT(GetMessage(TrainRows(FormatRow(copy_id, "1"), {"new"}).status()),
+                testing::ContainsRegex("^line 2: .*float32.*--assume exact-ids"));
+    EXPECT_EQ(TrainRows(FormatRow(copy_id, "2")).value().applied_row_count, 1);
+  }
+}
+
+// An expected failure: it asserts that one event is learned twice (journal/row-identity.md).
+TEST_F(RoundedValuesTest, KnownIssueOriginalOfASingleFloat32CopyIsLearned) {
+  for (const size_t id : {123'456'792, 123'456'789}) {
+    EXPECT_EQ(TrainRows(FormatRow(id, "1")).value().applied_row_count, 1);
+  }
 }
 
 TEST_F(RoundedValuesTest, EachReadingOfATinyFloat32IsTheSameRow) {
