@@ -37,6 +37,21 @@ void AppendScores(std::span<const float> logits, std::string& output) {
   output.back() = ']';
 }
 
+void AppendReasons(const model::Reasons& reasons, std::string& output) {
+  output += R"(,"reasons":[)";
+  for (const std::vector<model::Reason>& row : reasons.rows) {
+    output += '[';
+    for (const model::Reason& reason : row) {
+      if (&reason != row.data()) output += ',';
+      AppendJsonString(reason.field, output += R"({"field":)");
+      AppendFloat(reason.contribution, output += R"(,"contribution":)");
+      output += '}';
+    }
+    output += "],";
+  }
+  output.back() = ']';
+}
+
 }  // namespace
 
 int64_t GetAgeMs(const runtime::CurrentVersion& current, TimePoint now) {
@@ -51,6 +66,7 @@ void AppendScoreReply(const runtime::ScoreReply& reply, TimePoint now, std::stri
   output += R"(,"version_age_ms":)";
   output += fmt::format_int(GetAgeMs(reply.current, now)).c_str();
   AppendScores(reply.logits, output);
+  if (!reply.reasons.rows.empty()) AppendReasons(reply.reasons, output);
   output += "}\n";
 }
 

@@ -112,12 +112,20 @@ class OnDemandParser final : public JsonRequestParser {
 
   StatusOr<runtime::ScoreRequest> ParseScoreRequest(std::string& body) override {
     ScoreParameters parameters;
-    builder_.Reset();
-    RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
-      if (key == "min_version") return ReadInteger(value, key, parameters.min_version);
-      if (key == "timeout_ms") return ReadInteger(value, key, parameters.timeout_ms.emplace());
-      return MakeUnknownKeyError(key);
-    }));
+    uint64_t reason_count = 0;
+    const auto read_request = [&] {
+      builder_.Reset();
+      builder_.RequestReasons(reason_count);
+      return ReadRequest(body, [&](std::string_view key, JsonValue& value) {
+        if (key == "min_version") return ReadInteger(value, key, parameters.min_version);
+        if (key == "timeout_ms") return ReadInteger(value, key, parameters.timeout_ms.emplace());
+        if (key == "explain") return ReadInteger(value, key, reason_count);
+        return MakeUnknownKeyError(key);
+      });
+    };
+    RETURN_IF_ERROR(read_request());
+    // The key may follow the rows. A second read costs less than one variant for each row.
+    if (reason_count > 0) RETURN_IF_ERROR(read_request());
     return builder_.BuildScoreRequest(parameters);
   }
 

@@ -17,7 +17,6 @@ RequestBuilder::RequestBuilder(const model::ModelSettings& settings,
     : has_features_(settings.features.has_value()),
       input_count_(settings.input_count()),
       encoder_(settings.features.value_or(model::FeatureSettings{}), input_count_),
-      cross_count_(has_features_ ? settings.features->crosses.size() : 0),
       budget_(budget),
       field_row_serials_(encoder_.fields().size()),
       traffic_(traffic),
@@ -30,6 +29,7 @@ void RequestBuilder::Reset(bool hashes_field_values) {
   rows_ = kEmptyBatch;
   std::ranges::fill(present_counts_, 0);
   required_fields_.Reset();
+  expander_.reset();
   has_raw_inputs_ = false;
   hashes_field_values_ = hashes_field_values;
   field_value_hash_ = 0;
@@ -101,6 +101,9 @@ Status RequestBuilder::HashText(const model::Field& field, std::string_view text
 
 Status RequestBuilder::AppendInputs(std::span<const uint64_t> indices,
                                     std::span<const float> values) {
+  if (expander_) {
+    return absl::InvalidArgumentError("explain needs rows with fields, and not raw inputs");
+  }
   has_raw_inputs_ = true;
   if (indices.size() != values.size()) {
     return MakeError(StatusCode::kInvalidArgument, "there are {} indices but {} values",
@@ -120,8 +123,6 @@ Status RequestBuilder::AppendInputs(std::span<const uint64_t> indices,
 }
 
 Status RequestBuilder::CheckAcceptsRow() const {
-  // A field can have many inputs, so the body's size does not keep the rows within a frame.
-  constexpr size_t kMaxInputsPerRequest = 1 << 25;
   if (rows_.input_count() > kMaxInputsPerRequest) {
     return MakeError(StatusCode::kOutOfRange,
                      "the request exceeds the limit of {} inputs; send fewer rows",
@@ -137,9 +138,10 @@ Status RequestBuilder::CheckAcceptsRow() const {
 Status RequestBuilder::FinishRow() {
   RETURN_IF_ERROR(CheckAcceptsRow());
   if (budget_ != nullptr) {
-    RETURN_IF_ERROR(budget_->ChargeWork(ParseBudget::kWorkPerCross * cross_count_));
+    RETURN_IF_ERROR(budget_->ChargeWork(ParseBudget::kWorkPerCross * encoder_.cross_count()));
   }
   required_fields_.CheckRow(row_count(), present_counts_);
+  if (expander_) RETURN_IF_ERROR(expander_->AddVariants(row_, rows_));
   encoder_.FinishRow(row_, rows_);
   field_value_hash_ = MixBits(field_value_hash_);
   ++row_serial_;
@@ -158,6 +160,7 @@ StatusOr<runtime::ScoreRequest> RequestBuilder::BuildScoreRequest(
   runtime::ScoreRequest request{rows_.Encode(), row_count(), Version(parameters.min_version)};
   request.max_input_magnitude = rows_.GetMaxMagnitude();
   request.absent_fields = required_fields_.absent_fields();
+  if (expander_) expander_->AppendVariants(request);
   if (parameters.timeout_ms) {
     constexpr uint64_t kMaxTimeoutMs = runtime::kMaxScoreTimeout / 1ms;
     if (*parameters.timeout_ms == 0 || *parameters.timeout_ms > kMaxTimeoutMs) {

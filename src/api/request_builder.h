@@ -11,6 +11,7 @@
 
 #include "api/absent_field_tracker.h"
 #include "api/parse_budget.h"
+#include "api/row_expander.h"
 #include "base/status.h"
 #include "model/features.h"
 #include "model/rows.h"
@@ -50,6 +51,10 @@ class RequestBuilder {
 
   // Starts a request, also after an error. BuildTrainRequest needs `hashes_field_values`.
   void Reset(bool hashes_field_values = false);
+  // Makes it an explained score request, unless `max_reason_count` is 0. Call it before any row.
+  void RequestReasons(uint64_t max_reason_count) {
+    if (max_reason_count > 0) expander_.emplace(encoder_, max_reason_count, budget_);
+  }
   uint32_t row_count() const { return rows_.row_count(); }
 
   // Fails for a network that takes raw inputs only.
@@ -64,6 +69,8 @@ class RequestBuilder {
       return MakeRepeatedFieldError(field);
     }
     if (text.empty()) return OkStatus();
+    if (expander_) [[unlikely]]
+      expander_->StartField(field, row_);
     if (field.is_numeric) return SetNumericField(field, text);
     if (field.is_timestamp || !model::IsTriviallyCanonical(text)) {
       return SetNoncanonicalField(field, text);
@@ -92,7 +99,6 @@ class RequestBuilder {
   const bool has_features_;
   const uint32_t input_count_;
   const model::FeatureEncoder encoder_;
-  const size_t cross_count_;
   ParseBudget* const budget_;
   model::RowBatch rows_;
   model::PartialRow row_;
@@ -103,6 +109,7 @@ class RequestBuilder {
   runtime::TrafficCounters* const traffic_;
   std::vector<uint32_t> present_counts_;  // For each field, the rows in which it set an input.
   AbsentFieldTracker required_fields_;
+  std::optional<RowExpander> expander_;
   bool has_raw_inputs_ = false;
   bool hashes_field_values_ = false;
   // A row's fields add their hashes in any order, and its end mixes the sum.

@@ -282,6 +282,11 @@ bool RequestPipeline::AcceptReply(uint64_t request_number, ServiceReply reply) {
     return true;
   }
   request.reply = std::move(reply);
+  if (auto* score = std::get_if<runtime::ScoreReply>(&request.reply);
+      score != nullptr && request.score.explanation) {
+    score->reasons = request.score.explanation->SelectReasons(score->logits);
+    score->logits.resize(request.score.CountOwnRows());
+  }
   if (const auto* status = std::get_if<std::shared_ptr<SharedStatus>>(&request.reply);
       status != nullptr && request.operation == Operation::kGuards && !(*status)->reply.guards) {
     request.reply = absl::UnavailableError("no majority of controllers answered in time");
@@ -370,8 +375,9 @@ bool RequestPipeline::CheckFirstScore(TimePoint now) {
 void RequestPipeline::RemoveWrittenRequest(TimePoint now) {
   const PendingRequest& request = requests_.front();
   if (!request.is_interim) {
-    server_.metrics.RecordResponse(request.operation, request.GetStatus().code(), request.row_count,
-                                   now - request.received_at);
+    const size_t variant_count = request.score.row_count - request.score.CountOwnRows();
+    server_.metrics.RecordResponse(request.operation, request.GetStatus().code(),
+                                   request.row_count - variant_count, now - request.received_at);
   }
   if (const auto* score = std::get_if<runtime::ScoreReply>(&request.reply)) {
     server_.traffic->AddScores(score->logits);

@@ -61,6 +61,14 @@ StatusOr<std::string_view> CanonicalizeText(const Field& field, std::string_view
                             : CanonicalizeCategory(text, buffer, field.category_rules);
 }
 
+PartialRow PartialRow::CopyWithoutField(uint32_t field_index, size_t input_begin,
+                                        size_t input_end) const {
+  PartialRow copy = *this;
+  copy.inputs_.erase(copy.inputs_.begin() + input_begin, copy.inputs_.begin() + input_end);
+  if (!cross_keys_.empty()) copy.cross_keys_[field_index] = 0;
+  return copy;
+}
+
 FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_count)
     : connected_input_count_(input_count - features.linear_input_count),
       linear_input_count_(features.linear_input_count) {

@@ -50,6 +50,8 @@ class PartialRow {
     inputs_.clear();
     cross_keys_.clear();
   }
+  // That field must have added the inputs from `input_begin` to `input_end`.
+  PartialRow CopyWithoutField(uint32_t field_index, size_t input_begin, size_t input_end) const;
 
  private:
   friend class FeatureEncoder;
@@ -66,6 +68,7 @@ class FeatureEncoder {
 
   // The categorical fields, then the numeric fields, each in the order of the settings.
   const std::vector<Field>& fields() const { return fields_; }
+  size_t cross_count() const { return crosses_.size(); }
   // Returns nullptr for an unknown name.
   const Field* FindField(std::string_view name) const;
 

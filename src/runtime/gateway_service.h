@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "model/explanation.h"
 #include "runtime/score_trace.h"
 #include "runtime/topology.h"
 #include "wire/export.pb.h"
@@ -46,6 +47,9 @@ struct AbsentField {
 inline constexpr uint64_t kProbeConnectionId = uint64_t{1} << 63;
 
 struct ScoreRequest {
+  // The rows that are no variants. Only they fail the request for the work limit.
+  uint32_t CountOwnRows() const { return explanation ? explanation->row_count() : row_count; }
+
   std::string rows;        // RowBatch::Encode.
   uint32_t row_count = 0;  // From 1 to kMaxRowsPerRequest.
   Version min_version;
@@ -57,6 +61,7 @@ struct ScoreRequest {
   float max_input_magnitude = 1;  // RowBatch::GetMaxMagnitude.
   // By ascending row. The service fails with kInvalidArgument unless all of them are suspended.
   std::vector<AbsentField> absent_fields;
+  std::shared_ptr<const model::ExplanationPlan> explanation;  // Null unless `rows` has variants.
 };
 
 struct ScoreReply {
@@ -65,6 +70,7 @@ struct ScoreReply {
   ScoreStageTimes stage_times;
   // Of `current.version`. The logits hold for every version with this state.
   std::optional<wire::StateId> state;
+  model::Reasons reasons;  // Set by the public interface, which then removes the variants' logits.
 };
 
 struct TrainRequest {
@@ -122,7 +128,7 @@ struct StatusReply {
 struct ProducerReply {
   Version version;  // The ranges include every batch that was acknowledged before the request.
   std::vector<wire::SequenceRange> ranges;
-  std::string metadata;  // The producer_metadata of the first applied batch.
+  std::string metadata;  // See wire::Batch::producer_metadata.
   wire::ProducerState::RolledBack rolled_back = wire::ProducerState::NONE;
   wire::LearnedRowsReply learned_rows;  // From QueryLearnedRows, which sets no other but `version`.
   std::vector<wire::EpochStart> lineage;  // Likewise, from QueryRunner::GetFullLineage.

@@ -1,6 +1,7 @@
 #include "scoring/micro_batch.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "dataflow/work_limit.h"
 #include "runtime/identifiers.h"
@@ -171,14 +172,17 @@ void MicroBatch::AnswerRequests(TimePoint now) {
     if (!request.on_reply) continue;
     if (!job_->status().ok()) {
       Answer(request, now, Outcome::kDropped, absl::UnavailableError(job_->status().message()));
-    } else if (const std::optional<size_t> row_index = dataflow::FindRowOverWorkLimit(rows)) {
+    } else if (const std::optional<size_t> row_index =
+                   dataflow::FindRowOverWorkLimit(rows.first(request.content.CountOwnRows()))) {
       Answer(request, now, Outcome::kServed,
              dataflow::MakeWorkLimitError(context_.router.graph().settings(), *row_index));
     } else {
       runtime::ScoreReply reply{current, std::vector<float>(rows.size()), stage_times_,
                                 job_->record().state()};
       reply.stage_times.arrival_time = request.arrival_time;
-      std::ranges::transform(rows, reply.logits.begin(), &dataflow::RowResult::logit);
+      std::ranges::transform(rows, reply.logits.begin(), [](const dataflow::RowResult& row) {
+        return row.is_over_work_limit ? std::numeric_limits<float>::quiet_NaN() : row.logit;
+      });
       Answer(request, now, Outcome::kServed, std::move(reply));
     }
   }

@@ -33,6 +33,46 @@ class JsonRequestParserTest : public testing::Test {
   std::unique_ptr<JsonRequestParser> parser = JsonRequestParser::Create(MakeTestSettings());
 };
 
+TEST_F(JsonRequestParserTest, ExplainAppendsEachRowWithoutEachPresentField) {
+  const runtime::ScoreRequest request =
+      ParseScore(
+          R"({"transactions":[{"amount":2,"terminal":"nan","customer":"c"},{}],"explain":9})")
+          .value();
+  EXPECT_EQ(request.row_count, 4);
+  EXPECT_EQ(DecodeRows(request.rows),
+            DecodeRows(EncodeTransaction(
+                R"({"amount":2,"customer":"c"},{},{"customer":"c"},{"amount":2})")));
+  const auto list_reasons = [&](const std::vector<float>& logits) {
+    const model::Reasons reasons = request.explanation->SelectReasons(logits);
+    EXPECT_EQ(reasons.max_count, 3);
+    EXPECT_TRUE(reasons.rows.at(1).empty());
+    std::string text;
+    for (const auto& [field, value] : reasons.rows[0]) text += fmt::format("{} {};", field, value);
+    return text;
+  };
+  EXPECT_EQ(list_reasons({1, 0, 0.5, 4}), "amount 0.5;customer -3;");
+  EXPECT_EQ(list_reasons({1, 0, 1, 1}), "customer 0;amount 0;");
+  EXPECT_EQ(list_reasons({1, 0, NAN, 4}), "customer -3;");
+  EXPECT_EQ(ParseScore(R"({"transactions":[{"amount":2}],"explain":0})").value().row_count, 1);
+}
+
+TEST_F(JsonRequestParserTest, ExplainRefusesRawInputsAndTooManyVariants) {
+  EXPECT_THAT(ParseScore(R"({"explain":1,"inputs":[{"indices":[1],"values":[1]}]})").status(),
+              IsError(kInvalidArgument, "raw inputs"));
+  EXPECT_THAT(ParseScore(R"({"explain":-1,"transactions":[{}]})").status(),
+              IsError(kInvalidArgument, "explain"));
+  for (const auto& [row, reason_count] :
+       {std::pair(R"({"customer":1,"terminal":1,"amount":1})", 1), {"{}", 3}}) {
+    const auto parse_rows = [&, row = row, reason_count = reason_count](size_t row_count) {
+      return ParseScore(fmt::format(R"({{"explain":{},"transactions":[{}]}})", reason_count,
+                                    absl::StrJoin(std::vector<std::string>(row_count, row), ",")))
+          .status();
+    };
+    EXPECT_EQ(parse_rows(2500), OkStatus());
+    EXPECT_THAT(parse_rows(2501), IsError(kOutOfRange, "once more for each field"));
+  }
+}
+
 TEST_F(JsonRequestParserTest, EncodesEachFieldAsOneInput) {
   const model::FeatureEncoder encoder(*MakeTestSettings().features, kTestInputCount);
   const model::RowBatch rows =

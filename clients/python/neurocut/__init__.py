@@ -1,6 +1,6 @@
 """Client for the gateways of a neurocut cluster."""
 
-from neurocut.client import Acknowledgement, Client, ProducerState, Scores
+from neurocut.client import Acknowledgement, Client, ProducerState, Reason, Scores
 from neurocut.errors import ClusterChangedWarning, NeurocutError
 from neurocut.producer import Producer
 from neurocut.rows import Rows, SparseRow
@@ -12,6 +12,7 @@ __all__ = [
     "NeurocutError",
     "Producer",
     "ProducerState",
+    "Reason",
     "Rows",
     "Scores",
     "SparseRow",

@@ -25,14 +25,27 @@ QUERY_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
+class Reason:
+    """`contribution` is the row's logit less the logit of that row without `field`."""
+
+    field: str
+    contribution: float
+
+
+@dataclass(frozen=True)
 class Scores:
-    """One score and one logit for each row, all at one version."""
+    """One score and one logit for each row, all at one version.
+
+    Attributes:
+        reasons: With `explain`, each row's largest contributions in descending order.
+    """
 
     version: int
     version_age_ms: int
     scores: list[float]
     logits: list[float]
     cluster_id: str = ""
+    reasons: list[list[Reason]] | None = None
 
 
 @dataclass(frozen=True)
@@ -74,6 +87,10 @@ def encode_json(document: object) -> bytes:
 
 def _parse_ranges(items: list[dict[str, int]]) -> list[range]:
     return [range(item["first"], item["last"] + 1) for item in items]
+
+
+def _parse_reasons(rows: list[list[dict[str, Any]]]) -> list[list[Reason]]:
+    return [[Reason(item["field"], float(item["contribution"])) for item in row] for row in rows]
 
 
 class Client:
@@ -138,17 +155,25 @@ class Client:
         self._pool.close()
 
     def score_rows(
-        self, rows: Rows, *, min_version: int = 0, timeout_ms: int = DEFAULT_SCORE_TIMEOUT_MS
+        self,
+        rows: Rows,
+        *,
+        min_version: int = 0,
+        timeout_ms: int = DEFAULT_SCORE_TIMEOUT_MS,
+        explain: int = 0,
     ) -> Scores:
         """Scores up to 10,000 rows at one version. `timeout_ms` applies to each attempt.
 
         It raises "invalid_argument" if a row has no value for a required field; see `get_guards`.
+        With `explain`, each row gets up to that many reasons, and counts once more for each field.
         """
         copied_rows = list(self.iterate_rows(rows))
         body = encode_rows(copied_rows, self._is_canonical_category) | {
             "min_version": min_version,
             "timeout_ms": timeout_ms,
         }
+        if explain:
+            body["explain"] = convert_value("explain", explain)
         reply = self._send_request(
             "/v1/score",
             encode_json(body),
@@ -157,17 +182,25 @@ class Client:
             may_hedge=min_version == 0 and len(copied_rows) <= MAX_HEDGED_ROW_COUNT,
         )
         scores, logits = (list(map(float, reply[key])) for key in ("scores", "logits"))
+        reasons = _parse_reasons(reply["reasons"]) if explain else None
         return Scores(
-            reply["version"], reply["version_age_ms"], scores, logits, reply["cluster_id"]
+            reply["version"], reply["version_age_ms"], scores, logits, reply["cluster_id"], reasons
         )
 
-    def score_in_batches(self, rows: Rows, *, batch_rows: int = 1000) -> Iterator[Scores]:
-        """Scores any number of rows in order. A later batch may use a later version."""
+    def score_in_batches(
+        self, rows: Rows, *, batch_rows: int = 1000, explain: int = 0
+    ) -> Iterator[Scores]:
+        """Scores any number of rows in order. A later batch may use a later version.
+
+        With `explain`, a row counts toward `batch_rows` once more for each field of the model.
+        """
         if batch_rows < 1:
             raise ValueError(f"batch_rows must be positive, but is {batch_rows}")
+        if explain:
+            batch_rows = max(1, batch_rows // (1 + len(self._list_field_names())))
         remaining_rows = self.iterate_rows(rows)
         while batch := list(itertools.islice(remaining_rows, batch_rows)):
-            yield self.score_rows(batch)
+            yield self.score_rows(batch, explain=explain)
 
     def train_batch(
         self,
@@ -275,8 +308,7 @@ class Client:
 
         Only the first call sends a request.
         """
-        features = self._get_cached_model()["features"]
-        fields = features["categorical"] + features["numeric"] if features else []
+        fields = self._list_field_names()
         return any(field.strip().casefold() == name.strip().casefold() for field in fields)
 
     def is_verbatim_field(self, name: str) -> bool:
@@ -288,6 +320,10 @@ class Client:
         return iterate_rows(
             rows, self.has_similar_field, self.is_verbatim_field, self._is_noncanonical_category
         )
+
+    def _list_field_names(self) -> list[str]:
+        features = self._get_cached_model()["features"]
+        return [*features["categorical"], *features["numeric"]] if features else []
 
     def _is_noncanonical_category(self, name: str) -> bool:
         features = self._get_cached_model()["features"] or {}

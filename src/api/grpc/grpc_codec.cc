@@ -199,11 +199,12 @@ StatusOr<runtime::ScoreRequest> ParseGrpcInference(std::string_view message,
   for (const auto& output : request.outputs()) {
     RETURN_IF_ERROR(format.AddOutput(output.name(), is_raw));
   }
-  format.AddDefaultOutputs(is_raw);
+  ASSIGN_OR_RETURN(const auto reason_count, GetIntegerParameter(request, "explain"));
+  RETURN_IF_ERROR(format.AddDefaultOutputs(is_raw, reason_count.value_or(0) > 0));
   ASSIGN_OR_RETURN(const auto min_version, GetIntegerParameter(request, "min_version"));
   ASSIGN_OR_RETURN(const auto timeout_ms, GetIntegerParameter(request, "timeout_ms"));
   ASSIGN_OR_RETURN(const std::vector<Tensor> tensors, TakeTensors(request));
-  RETURN_IF_ERROR(ConvertTensors(tensors, builder));
+  RETURN_IF_ERROR(ConvertTensors(tensors, builder, reason_count.value_or(0)));
   return builder.BuildScoreRequest({min_version.value_or(0), timeout_ms});
 }
 
@@ -261,15 +262,18 @@ inference::ModelInferResponse BuildGrpcInference(const runtime::ScoreReply& repl
   response.set_id(format.request_id);
   (*response.mutable_parameters())["version_age_ms"].set_int64_param(GetAgeMs(reply.current, now));
   for (const RequestedOutput& requested : format.outputs) {
-    const std::vector<float> values = requested.ComputeValues(reply);
+    const OutputTensor tensor = requested.BuildTensor(reply);
     auto& output = *response.add_outputs();
     output.set_name(std::string(requested.name()));
-    output.set_datatype("FP32");
-    output.add_shape(values.size());
+    output.set_datatype(tensor.datatype());
+    output.mutable_shape()->Assign(tensor.shape.begin(), tensor.shape.end());
     if (requested.is_binary) {
-      response.add_raw_output_contents(std::string(ViewBytes(values)));
+      response.add_raw_output_contents(tensor.EncodeBinary());
     } else {
-      output.mutable_contents()->mutable_fp32_contents()->Assign(values.begin(), values.end());
+      inference::InferTensorContents& contents = *output.mutable_contents();
+      contents.mutable_fp32_contents()->Assign(tensor.numbers.begin(), tensor.numbers.end());
+      for (const std::string_view text : tensor.texts)
+        contents.add_bytes_contents(std::string(text));
     }
   }
   return response;

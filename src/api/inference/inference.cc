@@ -1,15 +1,20 @@
 #include "api/inference/inference.h"
 
 #include <algorithm>
+#include <array>
 
 #include "api/http/json_text.h"
 #include "api/inference/tensor.h"
+#include "base/bytes.h"
 
 namespace neurocut::api {
 namespace {
 
 // Below the 1 second after which Kubernetes abandons a probe by default.
 constexpr Duration kProbeTimeout = 900ms;
+// By RequestedOutput::Kind.
+constexpr std::array<std::string_view, 4> kOutputNames = {"score", "logit", "reason_field",
+                                                          "reason_contribution"};
 
 void DescribeTensor(std::string_view name, const char* datatype, int rank,
                     inference::ModelMetadataResponse::TensorMetadata& tensor) {
@@ -20,10 +25,34 @@ void DescribeTensor(std::string_view name, const char* datatype, int rank,
 
 }  // namespace
 
-std::vector<float> RequestedOutput::ComputeValues(const runtime::ScoreReply& reply) const {
-  std::vector<float> values = reply.logits;
-  if (!is_logit) std::ranges::transform(values, values.begin(), model::ComputeScore);
-  return values;
+std::string OutputTensor::EncodeBinary() const {
+  Tensor tensor;
+  tensor.data = ViewBytes(numbers);
+  for (const std::string_view text : texts) tensor.AppendText(text);
+  return std::move(tensor.data);
+}
+
+std::string_view RequestedOutput::name() const { return kOutputNames[kind]; }
+
+OutputTensor RequestedOutput::BuildTensor(const runtime::ScoreReply& reply) const {
+  OutputTensor tensor{.shape = {std::ssize(reply.logits)}};
+  if (kind == kScore || kind == kLogit) {
+    tensor.numbers = reply.logits;
+    if (kind == kScore)
+      std::ranges::transform(reply.logits, tensor.numbers.begin(), model::ComputeScore);
+    return tensor;
+  }
+  tensor.shape.push_back(reply.reasons.max_count);
+  for (const std::vector<model::Reason>& row : reply.reasons.rows) {
+    for (size_t index = 0; index < reply.reasons.max_count; ++index) {
+      if (kind == kReasonField) {
+        tensor.texts.push_back(index < row.size() ? row[index].field : std::string_view());
+      } else {
+        tensor.numbers.push_back(index < row.size() ? row[index].contribution : 0);
+      }
+    }
+  }
+  return tensor;
 }
 
 Status InferenceFormat::SetRequestId(std::string_view id) {
@@ -36,18 +65,30 @@ Status InferenceFormat::SetRequestId(std::string_view id) {
 }
 
 Status InferenceFormat::AddOutput(std::string_view name, bool is_binary) {
-  const RequestedOutput output{name == "logit", is_binary};
-  if (name != output.name() || std::ranges::count(outputs, name, &RequestedOutput::name) > 0) {
+  const auto found = std::ranges::find(kOutputNames, name);
+  if (found == kOutputNames.end() ||
+      std::ranges::count(outputs, name, &RequestedOutput::name) > 0) {
     return MakeError(StatusCode::kInvalidArgument,
-                     R"(output {} is unknown or repeated; the outputs are "score" and "logit")",
+                     R"(output {} is unknown or repeated; the outputs are "score" and "logit", )"
+                     R"(and with explain "reason_field" and "reason_contribution")",
                      QuoteExcerpt(name));
   }
-  outputs.push_back(output);
+  outputs.push_back({static_cast<RequestedOutput::Kind>(found - kOutputNames.begin()), is_binary});
   return OkStatus();
 }
 
-void InferenceFormat::AddDefaultOutputs(bool is_binary) {
-  if (outputs.empty()) outputs = {{false, is_binary}, {true, is_binary}};
+Status InferenceFormat::AddDefaultOutputs(bool is_binary, bool is_explained) {
+  using enum RequestedOutput::Kind;
+  if (outputs.empty()) outputs = {{kScore, is_binary}, {kLogit, is_binary}};
+  for (const RequestedOutput::Kind kind : {kReasonField, kReasonContribution}) {
+    const bool is_named = std::ranges::count(outputs, kind, &RequestedOutput::kind) > 0;
+    if (is_named && !is_explained) {
+      return MakeError(StatusCode::kInvalidArgument, R"(output "{}" needs the parameter explain)",
+                       kOutputNames[kind]);
+    }
+    if (is_explained && !is_named) outputs.push_back({kind, is_binary});
+  }
+  return OkStatus();
 }
 
 bool InferenceFormat::HasBinaryOutput() const {
@@ -106,8 +147,8 @@ inference::ModelMetadataResponse DescribeModel(const model::ModelSettings& setti
     DescribeTensor(kIndicesTensorName, "INT64", 2, *model.add_inputs());
     DescribeTensor(kValuesTensorName, "FP32", 2, *model.add_inputs());
   }
-  for (const bool is_logit : {false, true}) {
-    DescribeTensor(RequestedOutput{is_logit}.name(), "FP32", 1, *model.add_outputs());
+  for (const auto kind : {RequestedOutput::kScore, RequestedOutput::kLogit}) {
+    DescribeTensor(kOutputNames[kind], "FP32", 1, *model.add_outputs());
   }
   return model;
 }

@@ -15,12 +15,25 @@ namespace neurocut::api {
 
 inline constexpr size_t kMaxRequestIdBytes = 256;
 
-struct RequestedOutput {
-  bool is_logit = false;
-  bool is_binary = false;  // A little-endian array, and not a list of numbers.
+// The elements of one output. It refers to its reply.
+struct OutputTensor {
+  const char* datatype() const { return texts.empty() ? "FP32" : "BYTES"; }
+  std::string EncodeBinary() const;
 
-  std::string_view name() const { return is_logit ? "logit" : "score"; }
-  std::vector<float> ComputeValues(const runtime::ScoreReply& reply) const;
+  std::vector<int64_t> shape;
+  // Exactly one of them is empty.
+  std::vector<float> numbers;
+  std::vector<std::string_view> texts;
+};
+
+struct RequestedOutput {
+  enum Kind : uint8_t { kScore, kLogit, kReasonField, kReasonContribution };
+
+  std::string_view name() const;
+  OutputTensor BuildTensor(const runtime::ScoreReply& reply) const;
+
+  Kind kind = kScore;
+  bool is_binary = false;  // A little-endian array, and not a list of elements.
 };
 
 // What an inference request asks of its response.
@@ -28,8 +41,9 @@ struct InferenceFormat {
   Status SetRequestId(std::string_view id);
   // Fails for an unknown or repeated name.
   Status AddOutput(std::string_view name, bool is_binary);
-  // Selects all outputs if none was added.
-  void AddDefaultOutputs(bool is_binary);
+  // Selects score and logit if no output was added, and the reasons if `is_explained`. Fails if
+  // reasons were added without it.
+  Status AddDefaultOutputs(bool is_binary, bool is_explained);
   bool HasBinaryOutput() const;
 
   std::string request_id;

@@ -1,5 +1,7 @@
 #include "api/inference/rest_codec.h"
 
+#include <fmt/ranges.h>
+
 #include <charconv>
 #include <nlohmann/json.hpp>
 
@@ -131,11 +133,13 @@ StatusOr<runtime::ScoreRequest> ParseRestInference(std::string& body,
   ByteReader binary_reader(binary_data);
   std::vector<Tensor> tensors;
   ScoreParameters parameters;
+  uint64_t reason_count = 0;
   bool are_outputs_binary = false;
   std::vector<std::optional<bool>> is_output_binary;
   const auto read_parameter = [&](std::string_view key, JsonValue& value) {
     if (key == "min_version") return ReadInteger(value, key, parameters.min_version);
     if (key == "timeout_ms") return ReadInteger(value, key, parameters.timeout_ms.emplace());
+    if (key == "explain") return ReadInteger(value, key, reason_count);
     if (key == "binary_data_output") return ReadBoolean(value, key, are_outputs_binary);
     return SkipParameter(value);
   };
@@ -170,8 +174,8 @@ StatusOr<runtime::ScoreRequest> ParseRestInference(std::string& body,
   for (size_t index = 0; index < format.outputs.size(); ++index) {
     format.outputs[index].is_binary = is_output_binary[index].value_or(are_outputs_binary);
   }
-  format.AddDefaultOutputs(are_outputs_binary);
-  RETURN_IF_ERROR(ConvertTensors(tensors, builder));
+  RETURN_IF_ERROR(format.AddDefaultOutputs(are_outputs_binary, reason_count > 0));
+  RETURN_IF_ERROR(ConvertTensors(tensors, builder, reason_count));
   return builder.BuildScoreRequest(parameters);
 }
 
@@ -188,16 +192,21 @@ std::optional<size_t> AppendRestInference(const runtime::ScoreReply& reply,
       reply.current.version.value(), GetAgeMs(reply.current, now), cluster_id);
   std::string binary_data;
   for (const RequestedOutput& requested : format.outputs) {
-    const std::vector<float> values = requested.ComputeValues(reply);
-    output += fmt::format(R"({{"name":"{}","datatype":"FP32","shape":[{}],)", requested.name(),
-                          values.size());
+    const OutputTensor tensor = requested.BuildTensor(reply);
+    output += fmt::format(R"({{"name":"{}","datatype":"{}","shape":[{}],)", requested.name(),
+                          tensor.datatype(), fmt::join(tensor.shape, ","));
     if (requested.is_binary) {
-      binary_data += ViewBytes(values);
-      output += fmt::format(R"("parameters":{{"binary_data_size":{}}})", ViewBytes(values).size());
+      const std::string bytes = tensor.EncodeBinary();
+      binary_data += bytes;
+      output += fmt::format(R"("parameters":{{"binary_data_size":{}}})", bytes.size());
     } else {
       output += R"("data":[)";
-      for (const float value : values) {
+      for (const float value : tensor.numbers) {
         AppendFloat(value, output);
+        output += ',';
+      }
+      for (const std::string_view text : tensor.texts) {
+        AppendJsonString(text, output);
         output += ',';
       }
       output.back() = ']';

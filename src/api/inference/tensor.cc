@@ -248,8 +248,10 @@ size_t GetMaxTensorCount(const RequestBuilder& builder) {
   return std::max<size_t>(builder.fields().size(), 2);
 }
 
-Status ConvertTensors(std::span<const Tensor> tensors, RequestBuilder& builder) {
+Status ConvertTensors(std::span<const Tensor> tensors, RequestBuilder& builder,
+                      uint64_t max_reason_count) {
   builder.Reset();
+  builder.RequestReasons(max_reason_count);
   if (tensors.empty()) return MakeError(kInvalid, "the request needs at least one input tensor");
   for (const Tensor& tensor : tensors) RETURN_IF_ERROR(CheckBooleanBytes(tensor));
   const auto is_raw = [&](const Tensor& tensor) {

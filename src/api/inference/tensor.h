@@ -54,6 +54,7 @@ size_t GetMaxTensorCount(const RequestBuilder& builder);
 
 // Replaces the rows of `builder`. `tensors` are one for each field that is set, or else "indices"
 // and "values". Errors name the tensor and the row, but never an element's value.
-Status ConvertTensors(std::span<const Tensor> tensors, RequestBuilder& builder);
+Status ConvertTensors(std::span<const Tensor> tensors, RequestBuilder& builder,
+                      uint64_t max_reason_count);
 
 }  // namespace neurocut::api

@@ -1,5 +1,6 @@
 #include "tools/archive/archived_scores.h"
 
+#include <cmath>
 #include <limits>
 
 #include "api/json_request_parser.h"
@@ -19,61 +20,59 @@ class RowExplainer {
  public:
   // `version` must outlive this object.
   explicit RowExplainer(ArchivedVersion& version)
-      : version_(version),
-        parser_(api::JsonRequestParser::Create(version.settings())),
-        writer_(version.settings().features.value_or(model::FeatureSettings())) {}
+      : version_(version), parser_(api::JsonRequestParser::Create(version.settings())) {}
 
   bool is_full() const { return evaluated_row_count_ >= kEvaluatedRowsPerChunk; }
 
   // The rows take the form of a request, so that they are encoded by the gateway's own code.
   Status AddRow(const RequestRowReader& reader, const RequestRow& row) {
-    std::string body = fmt::format(R"({{"{}":[{})", reader.request_key(), row.json);
-    TableRow cells = reader.table_row();
-    if (!version_.settings().features) cells.values.clear();
-    for (std::string& value : cells.values) {
-      if (value.empty()) continue;
-      std::string removed_value = std::exchange(value, "");
-      writer_.AppendTransaction(cells, body += ',');
-      value = std::move(removed_value);
-    }
-    ASSIGN_OR_RETURN(const runtime::ScoreRequest request, parser_->ParseScoreRequest(body += "]}"));
-    model::RowBatch variants;
-    RETURN_IF_ERROR(variants.AppendEncoded(request.rows, version_.settings().input_count()));
-    evaluated_row_count_ += variants.row_count();
-    variants_.push_back(std::move(variants));
-    rows_.push_back(std::move(cells));
+    std::string body =
+        fmt::format(R"({{"explain":{:d},"{}":[{}]}})", version_.settings().features.has_value(),
+                    reader.request_key(), row.json);
+    ASSIGN_OR_RETURN(const runtime::ScoreRequest request, parser_->ParseScoreRequest(body));
+    model::RowBatch batch;
+    RETURN_IF_ERROR(batch.AppendEncoded(request.rows, version_.settings().input_count()));
+    evaluated_row_count_ += batch.row_count();
+    batches_.push_back(std::move(batch));
+    rows_.push_back(
+        {row.line_number, reader.table_row().ids, request.row_count, request.explanation});
     return OkStatus();
   }
 
   // Appends the results of the added rows to `scores`, up to any row that is over the work limit.
   Status TakeScores(std::vector<ExplainedScore>& scores) {
-    const auto results = version_.reference().Score(std::exchange(variants_, {}));
+    std::vector<float> logits;
+    for (const auto& result : version_.reference().Score(std::exchange(batches_, {}))) {
+      logits.push_back(result.is_over_work_limit ? std::numeric_limits<float>::quiet_NaN()
+                                                 : result.logit);
+    }
     evaluated_row_count_ = 0;
-    auto result = results.begin();
-    for (TableRow& row : std::exchange(rows_, {})) {
-      if (result->is_over_work_limit) {
+    std::span<const float> remaining_logits = logits;
+    for (PendingRow& row : std::exchange(rows_, {})) {
+      const auto row_logits = remaining_logits.first(row.logit_count);
+      remaining_logits = remaining_logits.subspan(row.logit_count);
+      if (std::isnan(row_logits.front())) {
         return MakeError(StatusCode::kOutOfRange, "line {}: the row is over the model's work limit",
                          row.line_number);
       }
-      ExplainedScore& score = scores.emplace_back(std::move(row.ids), result++->logit);
-      for (const std::string& value : row.values) {
-        float& contribution = score.contributions.emplace_back(0);
-        if (value.empty()) continue;
-        contribution = result->is_over_work_limit ? std::numeric_limits<float>::quiet_NaN()
-                                                  : score.logit - result->logit;
-        ++result;
-      }
+      ExplainedScore& score = scores.emplace_back(std::move(row.ids), row_logits.front());
+      if (row.plan) score.contributions = row.plan->ComputeContributions(row_logits, 0);
     }
     return OkStatus();
   }
 
  private:
+  struct PendingRow {
+    uint64_t line_number = 0;
+    std::vector<std::string> ids;
+    uint32_t logit_count = 0;
+    std::shared_ptr<const model::ExplanationPlan> plan;  // Null for raw inputs.
+  };
+
   ArchivedVersion& version_;
   const std::unique_ptr<api::JsonRequestParser> parser_;
-  const TransactionWriter writer_;
-  std::vector<TableRow> rows_;
-  // For each of rows_, the row itself and then one variant for each value that is not empty.
-  std::vector<model::RowBatch> variants_;
+  std::vector<PendingRow> rows_;
+  std::vector<model::RowBatch> batches_;  // For each of rows_, the row and then its variants.
   size_t evaluated_row_count_ = 0;
 };
 

@@ -13,7 +13,8 @@ constexpr double kDriftPeriodSeconds = 10;
 LoadThread::LoadThread(const LoadPlan& plan, std::span<const Endpoint> endpoints,
                        const RowSource& rows)
     : recorder_(plan.start_time, plan.warmup),
-      score_driver_(CreateContext(plan, /*is_training=*/false, endpoints, rows), plan.is_hedging),
+      score_driver_(CreateContext(plan, /*is_training=*/false, endpoints, rows), plan.is_hedging,
+                    plan.explain_share),
       train_driver_(CreateContext(plan, /*is_training=*/true, endpoints, rows), plan.producer_ids),
       drain_timeout_(plan.drain_timeout),
       deadline_(plan.end_time + plan.drain_timeout),

@@ -20,6 +20,7 @@ struct LoadPlan {
   double score_rate = 0;  // This thread's requests a second.
   double train_rate = 0;  // This thread's rows a second.
   bool is_hedging = false;
+  double explain_share = 0;
   std::vector<std::string> producer_ids;
   TimePoint start_time;
   Duration warmup{};

@@ -322,6 +322,7 @@ StatusOr<Report> BuildReport(Histories histories) {
                 {"gate_2_passed", passes_gate_2},
                 {"interrupted", was_interrupted},
                 {"hedged", settings.is_hedging()},
+                {"explain_share", settings.explain_share()},
                 {"score_rate", settings.score_rate()},
                 {"train_rate", settings.train_rate()},
                 {"warmup_seconds", settings.warmup_seconds()},

@@ -94,6 +94,9 @@ std::string FormatReport(const Report& report) {
   }
   if (report.at("score_rate") > 0) {
     AppendScoring(report.at("scoring"), text);
+    if (const double share = report.at("explain_share").get<double>(); share > 0) {
+      AppendLine(text, "Explained", "{:g}% of the scores", 100 * share);
+    }
     if (is_hedged) AppendHedges(report.at("scoring"), text);
     AppendGateways(report.at("gateways"), text);
   }

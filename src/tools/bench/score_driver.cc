@@ -25,8 +25,9 @@ PoolOptions MakePoolOptions(size_t gateway_count, bool is_hedging) {
 
 }  // namespace
 
-ScoreDriver::ScoreDriver(DriverContext context, bool is_hedging)
+ScoreDriver::ScoreDriver(DriverContext context, bool is_hedging, double explain_share)
     : context_(context),
+      explain_share_(explain_share),
       pool_(context.io_context, context.endpoints,
             MakePoolOptions(context.endpoints.size(), is_hedging), MixBits(context.stream.id),
             [this](const PoolOutcome& outcome) { HandleOutcome(outcome); }),
@@ -78,8 +79,13 @@ void ScoreDriver::SendHedges(TimePoint now) {
   });
 }
 
+bool ScoreDriver::IsExplained(uint64_t row) const {
+  return static_cast<double>(CombineHashes(context_.stream.id, row) >> 11) * 0x1p-53 <
+         explain_share_;
+}
+
 void ScoreDriver::SendRequest(PoolRequest request) {
-  body_ = R"({"transactions":[)";
+  body_ = IsExplained(request.id) ? R"({"explain":3,"transactions":[)" : R"({"transactions":[)";
   context_.rows.AppendJson(context_.stream, request.id, body_);
   body_ += "]}";
   pool_.Post("/v1/score", body_, request);
@@ -117,7 +123,8 @@ void ScoreDriver::HandleOutcome(const PoolOutcome& outcome) {
   std::string_view failure_code = outcome.failure_code;
   if (failure_code.empty()) {
     const ParsedReply* reply = parser_.ParseScoreReply(outcome.response.body);
-    if (reply != nullptr && reply->scores.size() == 1) {
+    if (reply != nullptr && reply->scores.size() == 1 &&
+        reply->reasons.empty() != IsExplained(outcome.request.id)) {
       RecordScore(outcome, *reply);
     } else {
       failure_code = "invalid_reply";

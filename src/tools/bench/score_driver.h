@@ -20,7 +20,7 @@ namespace neurocut::tools {
 // thread-safe.
 class ScoreDriver {
  public:
-  explicit ScoreDriver(DriverContext context, bool is_hedging = false);
+  explicit ScoreDriver(DriverContext context, bool is_hedging = false, double explain_share = 0);
 
   // Sends the requests that are due.
   void Tick(TimePoint now);
@@ -40,6 +40,7 @@ class ScoreDriver {
   };
 
   void SendHedges(TimePoint now);
+  bool IsExplained(uint64_t row) const;
   void SendRequest(PoolRequest request);
   void FailUnprocessedRequests(TimePoint max_scheduled_time, std::string_view code);
   void HandleOutcome(const PoolOutcome& outcome);
@@ -47,6 +48,7 @@ class ScoreDriver {
   void RecordFailure(TimePoint scheduled_time, std::string_view code);
 
   DriverContext context_;
+  const double explain_share_;
   GatewayPool pool_;
   std::optional<HedgingClients> hedging_clients_;
   // To be resent. Their latency still counts from the scheduled time.

@@ -40,6 +40,7 @@ struct BenchArguments {
   // Off by default, because the gates are defined for an even load without hedges. Turn it on to
   // see what the shipped clients get, which have fewer late scores (journal/client-hedging.md).
   bool is_hedging = false;
+  double explain_share = 0;
 };
 
 uint64_t ChooseSeed(const BenchArguments& arguments) {
@@ -104,6 +105,7 @@ Status RunBench(const BenchArguments& arguments) {
   settings.set_process_index(arguments.process_index);
   settings.set_process_count(arguments.process_count);
   settings.set_is_hedging(arguments.is_hedging);
+  settings.set_explain_share(arguments.explain_share);
   settings.set_seed(ChooseSeed(arguments));
   options.drain_timeout = 1s * arguments.drain_seconds;
   if (!arguments.is_quiet) {
@@ -167,6 +169,10 @@ void AddBenchCommand(CLI::App& app) {
                      "File for the JSON report with the timeline; - is standard output");
   command.add_flag("--hedge", arguments->is_hedging,
                    "Send late scores to a second --url, as the clients do; reported separately");
+  command
+      .add_option("--explain-share", arguments->explain_share,
+                  "Share of the scores that ask for reasons, from 0 to 1")
+      ->check(CLI::Range(0.0, 1.0));
   command.add_flag("--quiet", arguments->is_quiet, "Print only the report");
   CLI::Option* rows = command.add_option(
       "--rows", benchmark.rows_path, "CSV or JSON Lines file to send instead of generated rows");

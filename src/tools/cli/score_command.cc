@@ -5,6 +5,7 @@
 #include "api/data_metrics.h"
 #include "base/files.h"
 #include "base/notes.h"
+#include "model/settings_checks.h"
 #include "tools/archive/archived_scores.h"
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
@@ -19,6 +20,7 @@ struct ScoreOptions {
   bool has_verbatim_ids = false;
   std::optional<std::string> archive_path;
   uint64_t version = 0;
+  uint32_t reason_count = 0;
 };
 
 Status FinishOutput(ScoreWriter& writer) {
@@ -33,11 +35,22 @@ Status FinishOutput(ScoreWriter& writer) {
 
 Status ScoreOnCluster(const ScoreOptions& command) {
   const FileOptions& file = command.file;
-  ScoreFileOptions options{.path = file.path, .table = file.table, .on_note = PrintNote};
-  ScoreWriter writer(file.table.id_columns, /*escapes_formulas=*/!command.has_verbatim_ids);
+  ScoreFileOptions options{.path = file.path,
+                           .table = file.table,
+                           .reason_count = command.reason_count,
+                           .on_note = PrintNote};
+  ScoreWriter writer(file.table.id_columns, /*escapes_formulas=*/!command.has_verbatim_ids,
+                     ListReasonColumns(command.reason_count));
   options.on_ids = [&](std::span<const std::string> ids) { writer.AddRow(ids); };
   options.on_scores = [&](std::span<const float> scores, uint64_t version) {
     writer.AddScores(scores, version);
+    return WriteOutput(writer.TakeText());
+  };
+  options.on_explained_scores = [&](const ParsedReply& reply) {
+    for (size_t index = 0; index < reply.scores.size(); ++index) {
+      writer.AddReasons(reply.scores[index], reply.version, reply.reasons[index],
+                        command.reason_count);
+    }
     return WriteOutput(writer.TakeText());
   };
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ConnectToCluster(file, options.on_note));
@@ -90,6 +103,11 @@ void AddScoreCommand(CLI::App& app) {
   archive->needs(command.add_option("--at-version", options->version, "The past version to use")
                      ->check(CLI::NonNegativeNumber)
                      ->needs(archive));
+  command
+      .add_option("--explain", options->reason_count,
+                  "Add this many fields with the largest contributions to each score")
+      ->check(CLI::Range(1U, model::kMaxFieldCount))
+      ->excludes(archive);
   AddFileOptions(command, options->file);
   SetCommandAction(command, [options] {
     return options->archive_path ? ScoreFromArchive(*options) : ScoreOnCluster(*options);

@@ -32,6 +32,26 @@ bool ReadVersionAndScores(Element root, ParsedReply& reply) {
          ReadFloats(root["logits"], reply.logits) && reply.scores.size() == reply.logits.size();
 }
 
+// An absent array reads as an empty one.
+bool ReadReasons(Element element, std::vector<std::vector<model::Reason>>& rows) {
+  rows.clear();
+  simdjson::dom::array array;
+  if (!ReadValue(element, array)) return element.error() == simdjson::NO_SUCH_FIELD;
+  for (const simdjson::dom::element row : array) {
+    std::vector<model::Reason>& reasons = rows.emplace_back();
+    simdjson::dom::array items;
+    if (row.get(items) != simdjson::SUCCESS) return false;
+    for (const simdjson::dom::element item : items) {
+      std::string_view field;
+      double contribution = 0;
+      if (!ReadValue(item["field"], field) || !ReadValue(item["contribution"], contribution))
+        return false;
+      reasons.push_back({std::string(field), static_cast<float>(contribution)});
+    }
+  }
+  return true;
+}
+
 std::string FindBusiestServer(Element root) {
   simdjson::dom::array nodes;
   if (!ReadValue(root["nodes"], nodes)) return {};
@@ -64,8 +84,9 @@ ReplyParser::~ReplyParser() = default;
 const ParsedReply* ReplyParser::ParseScoreReply(std::string_view body) {
   const Element root = state_->Parse(body);
   ParsedReply& reply = state_->reply;
-  const bool is_valid =
-      ReadVersionAndScores(root, reply) && ReadValue(root["version_age_ms"], reply.version_age_ms);
+  const bool is_valid = ReadVersionAndScores(root, reply) &&
+                        ReadValue(root["version_age_ms"], reply.version_age_ms) &&
+                        ReadReasons(root["reasons"], reply.reasons);
   return is_valid ? &reply : nullptr;
 }
 

@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "model/explanation.h"
+
 namespace neurocut::tools {
 
 struct ParsedReply {
@@ -18,6 +20,7 @@ struct ParsedReply {
   // Of equal size; empty if the reply has none.
   std::vector<float> scores;
   std::vector<float> logits;
+  std::vector<std::vector<model::Reason>> reasons;  // For each score, if they were requested.
 };
 
 struct ParsedStatus {

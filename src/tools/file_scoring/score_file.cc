@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "tools/client/json_response.h"
-#include "tools/client/reply_parser.h"
 
 namespace neurocut::tools {
 namespace {
@@ -40,8 +39,8 @@ std::optional<RowError> ParseRowError(const Status& status) {
 
 class FileScorer {
  public:
-  FileScorer(BlockingClient& client, const ScoreFileOptions& options)
-      : client_(client), options_(options) {}
+  FileScorer(BlockingClient& client, const ScoreFileOptions& options, size_t row_limit)
+      : client_(client), options_(options), row_limit_(row_limit) {}
 
   // Scores all rows before an invalid one, and then returns its error.
   Status Run(RequestRowReader& reader) {
@@ -83,7 +82,10 @@ class FileScorer {
 
   // Returns false if no row is left.
   bool EnqueueRequest() {
-    std::string body = fmt::format(R"({{"{}":[)", request_key_);
+    const uint32_t reason_count = options_.reason_count;
+    std::string body = fmt::format(
+        R"({{{}"{}":[)", reason_count == 0 ? "" : fmt::format(R"("explain":{},)", reason_count),
+        request_key_);
     size_t row_count = 0;
     for (; row_count < max_request_rows_ && body.size() < kTargetRequestBytes; ++row_count) {
       if (sent_row_count_ == rows_.size()) break;
@@ -125,7 +127,8 @@ class FileScorer {
       return OkStatus();
     }
     const ParsedReply* reply = body->ok() ? parser_.ParseScoreReply(**body) : nullptr;
-    if (reply == nullptr || reply->scores.size() != row_count) {
+    if (reply == nullptr || reply->scores.size() != row_count ||
+        (options_.reason_count > 0 && reply->reasons.size() != row_count)) {
       return AddContext(
           body->ok() ? MakeResponseError("expected one score for each row") : body->status(),
           fmt::format("the request for lines {} to {}", rows_.front().line_number,
@@ -135,20 +138,22 @@ class FileScorer {
     sent_row_count_ -= row_count;
     request_sizes_.pop_front();
     if (++response_count_ % kResponsesPerIncrease == 0) {
-      max_request_rows_ = std::min(2 * max_request_rows_, kMaxRequestRows);
+      max_request_rows_ = std::min(2 * max_request_rows_, row_limit_);
     }
+    if (options_.reason_count > 0) return options_.on_explained_scores(*reply);
     return options_.on_scores(reply->scores, reply->version);
   }
 
   BlockingClient& client_;
   const ScoreFileOptions& options_;
+  const size_t row_limit_;
   ReplyParser parser_;
   std::string_view request_key_;
   Status flush_status_;
   std::deque<RequestRow> rows_;  // Read and not yet scored. Requests have the first ones.
   size_t sent_row_count_ = 0;
   std::deque<size_t> request_sizes_;
-  size_t max_request_rows_ = kMaxRequestRows;
+  size_t max_request_rows_ = row_limit_;
   size_t response_count_ = 0;
 };
 
@@ -156,7 +161,12 @@ class FileScorer {
 
 Status ScoreFile(BlockingClient& client, const ModelDescription& model,
                  const ScoreFileOptions& options) {
-  FileScorer scorer(client, options);
+  // The cluster scores an explained row once more for each field.
+  const size_t variant_count =
+      options.reason_count > 0 && model.features
+          ? model.features->categorical.size() + model.features->numeric.size()
+          : 0;
+  FileScorer scorer(client, options, std::max<size_t>(kMaxRequestRows / (1 + variant_count), 1));
   TableOptions table = options.table;
   table.on_slow_input = [&scorer] { return scorer.FlushRows(); };
   ASSIGN_OR_RETURN(RequestRowReader reader, RequestRowReader::Open(options.path, model, table));

@@ -7,6 +7,15 @@
 
 namespace neurocut::tools {
 
+std::vector<std::string> ListReasonColumns(size_t reason_count) {
+  std::vector<std::string> columns;
+  for (size_t rank = 1; rank <= reason_count; ++rank) {
+    columns.push_back(fmt::format("reason_{}", rank));
+    columns.push_back(fmt::format("contribution_{}", rank));
+  }
+  return columns;
+}
+
 ScoreWriter::ScoreWriter(std::span<const std::string> id_columns, bool escapes_formulas,
                          std::span<const std::string> extra_columns)
     : escapes_formulas_(escapes_formulas),
@@ -21,6 +30,22 @@ void ScoreWriter::AddScore(float score, uint64_t version, std::span<const float>
     if (!std::isnan(value)) api::AppendFloat(value, text_);
     text_ += '\n';
   }
+}
+
+void ScoreWriter::AddReasons(float score, uint64_t version, std::span<const model::Reason> reasons,
+                             size_t reason_count) {
+  AddScores({&score, 1}, version);
+  text_.back() = ',';
+  for (size_t index = 0; index < reason_count; ++index) {
+    if (index < reasons.size()) {
+      text_ += FormatIds({&reasons[index].field, 1});
+      api::AppendFloat(reasons[index].contribution, text_);
+    } else {
+      text_ += ',';
+    }
+    text_ += ',';
+  }
+  text_.back() = '\n';
 }
 
 void ScoreWriter::AddScores(std::span<const float> scores, uint64_t version) {

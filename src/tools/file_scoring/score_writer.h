@@ -7,7 +7,11 @@
 #include <string>
 #include <utility>
 
+#include "model/explanation.h"
+
 namespace neurocut::tools {
+
+std::vector<std::string> ListReasonColumns(size_t reason_count);
 
 // Formats CSV with a header and one record for each row: its ids, score and version, and any extra
 // columns. Not thread-safe.
@@ -22,6 +26,9 @@ class ScoreWriter {
   void AddScores(std::span<const float> scores, uint64_t version);
   // Completes one row, with a value for each extra column. NaN gives an empty cell.
   void AddScore(float score, uint64_t version, std::span<const float> extra_values);
+  // The same for the extra columns of ListReasonColumns(reason_count).
+  void AddReasons(float score, uint64_t version, std::span<const model::Reason> reasons,
+                  size_t reason_count);
   // Returns the text that was completed since the last call.
   std::string TakeText() { return std::exchange(text_, ""); }
 

@@ -1,7 +1,7 @@
 """Prints the logits that tritonclient gets for columns. Runs in tritonclient's Python.
 
 Standard input is a JSON object with "address" and "columns", which maps each field to a NumPy dtype
-and a list of values.
+and a list of values. With "explain", the reasons replace the logits.
 """
 
 import json
@@ -13,7 +13,7 @@ import tritonclient.http
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
 
-def score_columns(module, address, columns, **encoding_options):
+def score_columns(module, address, columns, explain=0, **encoding_options):
     """Returns the logits, or an error message."""
     inputs = []
     for name, (dtype, values) in columns.items():
@@ -22,9 +22,14 @@ def score_columns(module, address, columns, **encoding_options):
         inputs[-1].set_data_from_numpy(array, **encoding_options)
     with module.InferenceServerClient(address) as client:
         try:
-            result = client.infer("fraud", inputs, parameters={"timeout_ms": 60_000})
+            result = client.infer(
+                "fraud", inputs, parameters={"timeout_ms": 60_000, "explain": explain}
+            )
         except InferenceServerException as error:
             return error.message()
+        if explain:
+            fields = result.as_numpy("reason_field").astype(str).tolist()
+            return [fields, result.as_numpy("reason_contribution").tolist()]
         return result.as_numpy("logit").tolist()
 
 
