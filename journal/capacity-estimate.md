@@ -50,3 +50,17 @@ limits. No run was made for it; its constants come from earlier ones.
 
 At a utilization of 40%, a gateway of 40 partitions then takes 5,900 scores a second. On 400 machines, 16 gateways had 12% late scores at 6,250
 each, and 4% to 7% at half of that, mostly from slow hosts. `init` adds a spare, and so chooses 20 for four times the base load.
+
+## Costs as of dd71d737
+
+`inspect` uses these costs, which were measured on AMD EPYC virtual machines.
+
+| For each | Scored row | Trained row |
+|---|---|---|
+| Visited connection | 8 ns | 15 ns |
+| Active neuron and partition | 25 ns | 25 ns |
+| Active neuron and replica | | 100 ns |
+
+Messages add 0.2 cores on each server. The estimate leaves out controllers, gateways and latency, which binds first on a
+slow network or with many layers, and it assumes that a server's threads share its work evenly. Confirm it with
+[`neurocut bench`](../docs/benchmark.md). `bench/partition/server_cost.py` compares it with a running cluster.

@@ -52,3 +52,18 @@ before any check. The fields of a large message are counted before it is parsed.
 Moving the request path into a class that both protocols share left `http_benchmark` at 38,900 instructions for
 each score on the serving thread, against 39,200 before (callgrind). Timings on the loaded machine varied more
 than that between runs of one binary.
+
+## Latency of each client in the first release
+
+Median milliseconds for one request at a time on loopback, from `bench/gateway/time_interfaces.py` with release `69dee94`.
+[performance.md](../docs/performance.md#files) has later figures for the first three clients. The
+model has three fields and 200,000 neurons, on two servers with one thread each. The cluster and the clients
+shared three cores of a busy AMD EPYC machine.
+
+| Client | 1 row | 100 rows | 10,000 rows |
+|---|---|---|---|
+| [Python client](../docs/api.md#python-client), `/v1` | 2.6 | 9.6 | 553 |
+| `tritonclient.http` | 2.8 | 10.4 | 457 |
+| `tritonclient.grpc` | 3.8 | 11.6 | 476 |
+| `curl`, `/v1`, with its process start | 20 | 26 | 539 |
+| `grpcurl`, with its process start and reflection | 34 | 41 | 570 |

@@ -99,3 +99,28 @@ The tables of `docs/accuracy.md` were rebuilt from their packages, with a new sh
 | The audited sales, a tuning table | 0.0970 | 0.0963 | 0.1022 | 0.0984 |
 
 The nine other tables that were trained gave equal losses. Generated 6 got the same encoding and network, and was not trained. Over all rows, no loss rose by more than 0.2%.
+
+## The rules as of dd71d737
+
+| A column | Becomes |
+|---|---|
+| Of text | Categorical |
+| Of numbers with fractions | Numeric, also if some cells are damaged: a warning names the first, and `train` refuses them |
+| Of integers with a leading zero, or with 10 or more digits apart from a few cells and the placeholders 0 and -1, or whose label rate jumps from each value to the next | Categorical |
+| Of at most 32 repeated integers, or of integers in a narrow range | Categorical, unless the label rate follows their order |
+| Of integers that rarely repeat, or whose label rate changes smoothly | Numeric |
+| Of other integers | Numeric if they are often round, have thin tails or a smooth histogram, and otherwise categorical. A warning asks you to check it. |
+| Of ISO 8601 dates or times | A [timestamp](../docs/features.md#timestamps). It is left out if it has another date format, or a cell such as `0` or `0000-00-00` |
+| Of integers that are Unix times from 2005 to 2039 | A timestamp if they follow the order of the rows, or rarely repeat and span at most 10 years. Otherwise, or if the label rate jumps between values, categorical. Ids can look the same, so a warning asks you to check it, unless all are whole minutes. |
+| Nearly unique and categorical, a permutation of row numbers, or of sorted numbers; from 100 rows on | Left out, as a row id or timestamp |
+| That alone predicts the label with an AUC of 0.99 on held-out rows; from 10 rows of each label on | Left out, as a label leak |
+| Empty, constant, unnamed, named twice, or of JSON objects or arrays | Left out |
+
+| Key | Rule |
+|---|---|
+| `quantiles` | For the first 1,000 numeric fields, from 100 values on |
+| `weight` | Higher for a field whose values differ more in their label rates, and lower if most rows share few values. A value that 90% of the rows have is `common`, and only it gets the lower weight |
+| `absent_weight` | For a field that at most half of the rows lack, if their label rate clearly differs |
+| `verbatim` | For a column in which values such as `1.1` and `1.10`, or `None` and an empty cell, have clearly different label rates, and for a category that has both fractions and codes such as `1.2.3` |
+| `decimal` | For any other category that has fractions |
+| `crosses` | Up to 64 pairs of the 32 strongest fields, if they predict what the fields alone do not |
