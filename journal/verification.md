@@ -143,3 +143,19 @@ run killed all nodes in its middle.
 The first version was a congestion collapse. After 5 s of silence a client dropped its connection and sent its whole
 backlog again, so each timeout made more batches unknown. The sizes extrapolate to 10 to 13 MB for five minutes. A
 cluster that answers all of that load was not available for this test.
+
+## The full network within 32 GB
+
+The histories of the full network's first run, with 9.2 million rows, took 111 GB: a record of 32 bytes for each of 2 billion neurons, and again for each input of the logistic regression.
+Rows use a small share of them.
+
+| Option | Outcome |
+|---|---|
+| An index of 4 bytes for each neuron, and compact records | Not built: 13 GB of indices, and a second cache miss for each neuron. |
+| A hash table of the used neurons' records, in 64 segments | **Chosen.** It took 24.3 GB with a cache of 16 GiB, and 1,310 CPU s without the first digest. The default cache is now 12 GiB. |
+| That table for every network | On the stand-in, the profile suggested about 12% more time, for the branches of probing. So a network whose records fit a quarter of the cache gets a slot for each neuron, through another hash multiplier. One run side by side then gave 97 us a row against 94 before. |
+
+Threads insert during a step, and hold pointers to records. So a full table starts a second array, and the arrays are merged between steps.
+
+**The replay is no faster.** On four threads it keeps 86% to 93% of the cores busy, at 95 to 140 us a row, and its profile is as flat as in the third round. The first digest takes 21 ns for each connection, or 3,300 CPU s at full size.
+Generating blocks of 32 sources took 14 ns instead of 19, which did not justify another method of `Network`. The initial biases are now read by all threads.

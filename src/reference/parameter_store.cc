@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
+#include <utility>
 
 namespace neurocut::reference {
 namespace {
 
 // Each segment in use takes at least one huge page, so a small network has few.
 constexpr size_t kMaxSegmentCount = 64;
-constexpr size_t kMinGroupsPerSegment = 16;
+constexpr size_t kMinNeuronsPerSegment = 16'384;
+constexpr uint64_t kMinCacheToRecordRatio = 4;
 constexpr size_t kConnectionsPerBlock = (32 << 20) / sizeof(model::Connection);
 constexpr size_t kConnectionsPerPage = 4096 / sizeof(model::Connection);
 constexpr size_t kConnectionsPerHugePage = (2 << 20) / sizeof(model::Connection);
@@ -17,12 +20,6 @@ constexpr size_t kMaxSpareBlockCount = 16;
 
 size_t DivideRoundingUp(size_t dividend, size_t divisor) {
   return (dividend + divisor - 1) / divisor;
-}
-
-size_t ChooseSegmentSize(size_t neuron_count) {
-  return kNeuronsPerGroup *
-         std::max(kMinGroupsPerSegment,
-                  DivideRoundingUp(neuron_count, kNeuronsPerGroup * kMaxSegmentCount));
 }
 
 }  // namespace
@@ -40,38 +37,43 @@ ParameterStore::ParameterStore(const model::Network& network, ThreadPool& thread
     : network_(network),
       thread_pool_(thread_pool),
       cache_limit_bytes_(cache_limit_bytes),
-      records_(network.settings().neuron_count()),
-      segment_size_(ChooseSegmentSize(records_.size())),
-      segments_(DivideRoundingUp(records_.size(), segment_size_)),
-      modified_weights_(DivideRoundingUp(records_.size(), kNeuronsPerGroup)) {
-  // With one task for each segment, the threads fault on different huge pages.
-  thread_pool_.RunTasks(segments_.size(), [&](size_t index, size_t) {
-    const size_t end = std::min((index + 1) * segment_size_, records_.size());
-    for (model::NeuronId neuron = index * segment_size_; neuron < end; ++neuron) {
-      std::construct_at(&records_[neuron])->parameters = network_.GetNeuron(neuron);
+      segment_count_(std::clamp<size_t>(
+          DivideRoundingUp(network.settings().neuron_count(), kMinNeuronsPerSegment), 1,
+          kMaxSegmentCount)),
+      segments_(segment_count_) {
+  const uint64_t neuron_count = network.settings().neuron_count();
+  if (neuron_count * sizeof(NeuronRecord) > cache_limit_bytes / kMinCacheToRecordRatio) return;
+  // A slot for every neuron, in order of id, avoids the mispredicted branches of probing.
+  hash_multiplier_ = UINT64_MAX / neuron_count;
+  for (Segment& segment : segments_) {
+    segment.records.ReserveDistinctSlots(DivideRoundingUp(neuron_count, segment_count_) + 1);
+  }
+}
+
+ParameterStore::~ParameterStore() {
+  for (const Segment& segment : segments_) {
+    for (const NeuronRecord& record : std::views::join(segment.records.ListArrays())) {
+      if (!record.is_cached) delete[] record.modified_weights;
     }
-  });
+  }
+}
+
+NeuronRecord& ParameterStore::FindOrInsertRecord(model::NeuronId neuron) {
+  if (NeuronRecord* record = FindRecord(neuron)) return *record;
+  return segments_[GetSegmentIndex(neuron)].records.Insert(neuron, GetSlotHash(neuron),
+                                                           network_.GetNeuron(neuron));
+}
+
+model::NeuronParameters& ParameterStore::GetMutableNeuron(model::NeuronId neuron) {
+  if (NeuronRecord* record = FindRecord(neuron)) return record->parameters;
+  const std::lock_guard lock(segments_[GetSegmentIndex(neuron)].mutex);
+  return FindOrInsertRecord(neuron).parameters;
 }
 
 uint64_t ParameterStore::GetCachedBytes() const {
   uint64_t cached_bytes = 0;
   for (const Segment& segment : segments_) cached_bytes += segment.cached_bytes;
   return cached_bytes;
-}
-
-uint64_t ParameterStore::GetEvictedWeightBytes() const {
-  uint64_t weight_count = 0;
-  for (const auto& weights : modified_weights_) weight_count += weights.size();
-  return weight_count * sizeof(ModifiedWeight);
-}
-
-std::span<const ParameterStore::ModifiedWeight> ParameterStore::GetModifiedWeights(
-    model::NeuronId source) const {
-  const std::span weights = modified_weights_[source / kNeuronsPerGroup];
-  if (weights.empty()) return {};
-  const uint32_t begin =
-      source % kNeuronsPerGroup == 0 ? 0 : records_[source - 1].modified_weights_end;
-  return weights.subspan(begin, records_[source].modified_weights_end - begin);
 }
 
 MappedArray<model::Connection> ParameterStore::TakeBlock(size_t min_size) {
@@ -101,68 +103,81 @@ void ParameterStore::RefillSpareBlocks() {
   });
 }
 
-void ParameterStore::Load(model::NeuronId source, std::vector<model::Connection>& buffer) {
+NeuronRecord& ParameterStore::Load(model::NeuronId source, std::vector<model::Connection>& buffer) {
   network_.GetConnections(source, buffer);
-  for (const auto [index, weight] : GetModifiedWeights(source)) buffer[index].weight = weight;
   const size_t connection_count = buffer.size();
   buffer.resize(DivideRoundingUp(connection_count, kConnectionsPerChunk) * kConnectionsPerChunk,
                 {.target = UINT32_MAX});
 
-  Record& record = records_[source];
-  Segment& segment = segments_[source / segment_size_];
+  Segment& segment = segments_[GetSegmentIndex(source)];
   const std::lock_guard lock(segment.mutex);
-  if (record.is_cached) return;
+  NeuronRecord& record = FindOrInsertRecord(source);
+  if (record.is_cached) return record;
+  for (const auto [index, weight] : std::span(record.modified_weights, record.count)) {
+    buffer[index].weight = weight;
+  }
+  record.is_modified = record.count != 0;
+  delete[] record.modified_weights;
   if (segment.unused.size() < buffer.size()) {
     segment.unused = segment.blocks.emplace_back(TakeBlock(buffer.size())).GetElements();
   }
   std::ranges::copy(buffer, segment.unused.begin());
   record.connections = segment.unused.data();
-  record.connection_count = connection_count;
-  record.is_cached.store(true, std::memory_order_release);
+  record.count = connection_count;
+  std::atomic_ref(record.is_cached).store(true, std::memory_order_release);
   segment.unused = segment.unused.subspan(buffer.size());
   segment.cached_bytes += buffer.size() * sizeof(model::Connection);
+  return record;
 }
 
-void ParameterStore::EvictGroup(model::NeuronId begin, model::NeuronId end) {
-  std::vector<ModifiedWeight>& old_weights = modified_weights_[begin / kNeuronsPerGroup];
+void ParameterStore::EvictRecords(std::span<NeuronRecord> slots) const {
   std::vector<ModifiedWeight> weights;
   std::vector<model::Connection> initial;
-  uint32_t old_begin = 0;
-  for (model::NeuronId source = begin; source < end; ++source) {
-    Record& record = records_[source];
-    const uint32_t old_end = record.modified_weights_end;
-    if (record.is_modified) {
-      network_.GetConnections(source, initial);
-      for (uint32_t index = 0; index < initial.size(); ++index) {
-        const float weight = record.connections[index].weight;
-        if (std::bit_cast<uint32_t>(weight) != std::bit_cast<uint32_t>(initial[index].weight)) {
-          weights.push_back({index, weight});
-        }
+  for (NeuronRecord& record : slots) {
+    if (!std::exchange(record.is_cached, false)) continue;
+    weights.clear();
+    initial.clear();
+    if (record.is_modified) network_.GetConnections(record.key - 1, initial);
+    for (uint32_t index = 0; index < initial.size(); ++index) {
+      const float weight = record.connections[index].weight;
+      if (std::bit_cast<uint32_t>(weight) != std::bit_cast<uint32_t>(initial[index].weight)) {
+        weights.push_back({index, weight});
       }
-    } else {
-      weights.insert(weights.end(), old_weights.begin() + old_begin, old_weights.begin() + old_end);
     }
-    NEUROCUT_CHECK(weights.size() <= UINT32_MAX);
-    old_begin = old_end;
-    record.modified_weights_end = weights.size();
-    record.is_cached.store(false, std::memory_order_relaxed);
-    record.is_modified = false;
+    record.modified_weights = weights.empty() ? nullptr : new ModifiedWeight[weights.size()];
+    std::ranges::copy(weights, record.modified_weights);
+    record.count = weights.size();
   }
-  weights.shrink_to_fit();
-  old_weights = std::move(weights);
+}
+
+void ParameterStore::EvictSegment(Segment& segment) {
+  for (const std::span<NeuronRecord> slots : segment.records.ListArrays()) {
+    RunOverNeurons(thread_pool_, 0, slots.size(), [&](uint32_t begin, uint32_t end) {
+      EvictRecords(slots.subspan(begin, end - begin));
+    });
+  }
+  // A new block would cost a page fault and the clearing of each page.
+  for (MappedArray<model::Connection>& block : segment.blocks) {
+    if (block.size() != kConnectionsPerBlock || spare_blocks_.size() >= kMaxSpareBlockCount)
+      continue;
+    spare_blocks_.push_back(std::move(block));
+  }
+  segment.blocks.clear();
+  segment.unused = {};
+  segment.cached_bytes = 0;
 }
 
 // Round-robin eviction needs no bookkeeping on reads, and costs a hot neuron one load per cycle.
 void ParameterStore::TrimCache() {
+  if (std::ranges::any_of(segments_, &RecordTable::NeedsRehash, &Segment::records)) {
+    // The segments are nearly equal, so all grow together and use all threads.
+    thread_pool_.RunTasks(segments_.size(), [&](size_t index, size_t) {
+      segments_[index].records.Rehash(
+          [this](model::NeuronId neuron) { return GetSlotHash(neuron); });
+    });
+  }
   while (GetCachedBytes() > cache_limit_bytes_) {
-    const size_t first_neuron = next_evicted_segment_ * segment_size_;
-    RunOverNeurons(thread_pool_, first_neuron,
-                   std::min(first_neuron + segment_size_, records_.size()),
-                   [&](model::NeuronId begin, model::NeuronId end) { EvictGroup(begin, end); });
-    Segment& segment = segments_[next_evicted_segment_];
-    segment.blocks.clear();
-    segment.unused = {};
-    segment.cached_bytes = 0;
+    EvictSegment(segments_[next_evicted_segment_]);
     next_evicted_segment_ = (next_evicted_segment_ + 1) % segments_.size();
   }
   RefillSpareBlocks();

@@ -7,6 +7,7 @@
 #include "base/prefetch.h"
 #include "model/sample_weights.h"
 #include "model/update_rules.h"
+#include "reference/network_scan.h"
 
 namespace neurocut::reference {
 namespace {
@@ -17,7 +18,7 @@ constexpr size_t kMaxShardCount = 4096;
 constexpr size_t kRowsPerShard = 128;
 // Terms move to the shards in bulk, so that several share each TLB miss.
 constexpr size_t kMaxPendingTermCount = 16'384;
-// The neurons whose records share a 4 KiB page share a shard, for the same reason.
+// The neurons whose records can share a 4 KiB page share a shard, for the same reason.
 constexpr size_t kNeuronsPerPage = 128;
 // About a quarter of a shard's terms have distinct keys.
 constexpr double kSlotsPerTerm = 1.25;
@@ -57,36 +58,6 @@ void MoveToShards(GradientTerms& terms, std::span<GradientTerms> shards) {
   terms.connections.clear();
 }
 
-model::Digest HashNeuron(model::NeuronId neuron, const model::NeuronParameters& parameters) {
-  const auto [value, square_sum] = parameters.output_weight;
-  return model::HashParameter(model::ParameterKind::kBias, neuron, parameters.bias) +
-         model::HashParameter(model::ParameterKind::kOutputWeight, neuron, value) +
-         model::HashParameter(model::ParameterKind::kOutputSquareSum, neuron, square_sum);
-}
-
-model::Digest HashNetwork(const model::Network& network, ThreadPool& thread_pool) {
-  std::atomic<model::Digest> digest = 0;
-  const auto hash_range = [&](model::NeuronId begin, model::NeuronId end) {
-    model::Digest sum = 0;
-    std::vector<model::Connection> connections;
-    for (model::NeuronId neuron = begin; neuron < end; ++neuron) {
-      sum += HashNeuron(neuron, network.GetNeuron(neuron));
-      network.GetConnections(neuron, connections);
-      for (const auto [target, weight] : connections)
-        sum += model::HashConnection(neuron, target, weight);
-    }
-    digest += sum;
-  };
-  RunOverNeurons(thread_pool, 0, network.settings().neuron_count(), hash_range);
-  return digest;
-}
-
-// Whether `bias` alone activates a neuron at any threshold that the layer can reach.
-bool CanActivateAlone(const model::LayerSettings& layer, float bias) {
-  return bias >
-         (layer.is_regulated() ? std::min(layer.initial_threshold, 0.0F) : layer.initial_threshold);
-}
-
 }  // namespace
 
 Reference::Reference(const model::Network& network, ThreadPool& thread_pool,
@@ -95,15 +66,10 @@ Reference::Reference(const model::Network& network, ThreadPool& thread_pool,
       thread_pool_(thread_pool),
       state_{network.settings(), ParameterStore(network, thread_pool, cache_limit_bytes),
              model::GetInitialGlobalParameters(network.settings()),
-             std::vector<BiasSummary>(network.settings().layers.size())},
+             SummarizeBiases(network, thread_pool)},
       version_(network.settings().initial_version) {
   for (size_t index = 0; index < thread_pool.thread_count(); ++index) {
     workers_.push_back({RowEvaluator(state_)});
-  }
-  const model::ModelSettings& settings = state_.settings;
-  for (model::NeuronId neuron = settings.input_count(); neuron < settings.neuron_count();
-       ++neuron) {
-    AddToBiasSummary(neuron);
   }
 }
 
@@ -310,7 +276,9 @@ void Reference::UpdateNeurons(size_t shard_index, Worker& scratch, ShardUpdate& 
     worker.shards[shard_index].neurons.clear();
   }
   const auto entries = sums.GetEntries();
-  const auto get_neuron = [&](size_t index) { return &state_.store.GetNeuron(entries[index].key); };
+  const auto get_neuron = [&](size_t index) {
+    return state_.store.GetPrefetchAddress(entries[index].key);
+  };
   RunWithPrefetch(entries.size(), get_neuron, [&](size_t index) {
     const auto& [neuron, gradient] = entries[index];
     const size_t layer_index = FindLayerIndex(neuron);

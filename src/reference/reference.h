@@ -30,7 +30,7 @@ struct ReferenceStepResult {
 // Every row's neurons must be below the network's input_count().
 class Reference {
  public:
-  static constexpr uint64_t kDefaultCacheLimitBytes = uint64_t{16} << 30;
+  static constexpr uint64_t kDefaultCacheLimitBytes = uint64_t{12} << 30;
 
   // `network` and `thread_pool` must outlive the reference. Between calls, cached connections take
   // at most `cache_limit_bytes`; see ParameterStore for the other memory.
@@ -44,7 +44,6 @@ class Reference {
   }
   std::vector<model::Connection> GetConnections(model::NeuronId source);
   uint64_t GetCachedBytes() const { return state_.store.GetCachedBytes(); }
-  uint64_t GetEvictedWeightBytes() const { return state_.store.GetEvictedWeightBytes(); }
 
   // The first call reads the whole network.
   model::Digest GetDigest();
