@@ -60,3 +60,20 @@ After a power loss of 44 x 3 one-core machines, one slow server copied a snapsho
 rejoin within the run. Its digest of 355 million connections took longer than the 20 ns a connection for which
 the source kept that version, so each request for the next delta came too late. The source now allows 100 ns.
 The run has not been repeated.
+
+## Groups of 20 to 30 servers
+
+`simulate_load --partitions 22 13 5 --replicas 21 24 32 --gateways 45 --load 6 --row-scale 24 --warmup-seconds 2 --seconds 2` has 934 servers. Each row is one run.
+The simulator has mispredicted machines before, so the choice rests on the bytes: an owner sends its delta to every member, so it sends the group's whole delta times the members, divided by the owners.
+
+| Variant | Busiest server sends, MB/s | Deltas, ms a step | Step, ms | Score p99, ms |
+|---|---|---|---|---|
+| At most 10 owners | 33 | 140 | 673 | 66 |
+| **At most 24 owners** | 21 | 67 | 495 | 63 |
+| 10 owners, and 31 + 18 + 7 partitions | 23 | 50 | 622, and a discarded attempt | 207 |
+
+More owners exchange more gradient messages, which did not show: 21 ms a step against 20. The groups of 400 servers have at most ten trainers, so nothing changes there.
+More partitions also shrink the deltas, but cost each gateway a quarter more messages.
+
+Every controller runs the view policy about once a second, and it tested every pair of servers twice: 1.3 million tests on the thread that answers version reads. It now tests only the ends of broken links.
+The busiest controller had 7,000 messages a second, most of them version reads, which grow with the gateways.

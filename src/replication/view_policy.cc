@@ -65,16 +65,34 @@ class CoreSearch {
   int64_t remaining_test_count_ = kMaxLinkTestCount;
 };
 
+// The candidates with a broken link to another one. Usually there are few, and testing every pair
+// of 1,000 servers would stall the controller for milliseconds.
+runtime::ServerSet FindBrokenLinkEnds(const LinkGraph& links, const ViewCandidates& candidates) {
+  runtime::ServerSet nodes;
+  for (const NodeId server : candidates.servers) nodes.Insert(server);
+  for (const NodeId gateway : candidates.gateways) nodes.Insert(gateway);
+  runtime::ServerSet ends;
+  for (const NodeId node : nodes.ListServers()) {
+    for (const NodeId peer : links.GetUnreachableNodes(node).ListServers()) {
+      if (!nodes.Contains(peer)) continue;
+      ends.Insert(node);
+      ends.Insert(peer);
+    }
+  }
+  return ends;
+}
+
 // Cheaper tiers come first, so a connected view stays as it is, and then better connected servers.
-void SortByPreference(const LinkGraph& links, ViewCandidates& candidates) {
+void SortByPreference(const LinkGraph& links, const runtime::ServerSet& broken_link_ends,
+                      ViewCandidates& candidates) {
+  const std::vector<NodeId> ends = broken_link_ends.ListServers();
   std::vector<std::tuple<ptrdiff_t, size_t, bool, NodeId>> keys;
   for (const NodeId server : candidates.servers) {
     const auto tier = std::ranges::find_if(
         candidates.tiers,
         [server](const runtime::ServerSet& members) { return members.Contains(server); });
     const size_t broken_link_count =
-        candidates.servers.size() - links.CountConnected(server, candidates.servers) +
-        candidates.gateways.size() - links.CountConnected(server, candidates.gateways);
+        broken_link_ends.Contains(server) ? ends.size() - links.CountConnected(server, ends) : 0;
     keys.emplace_back(tier - candidates.tiers.begin(), broken_link_count,
                       candidates.late_servers.Contains(server), server);
   }
@@ -94,12 +112,14 @@ Groups GroupByPartition(const runtime::Topology& topology, std::span<const NodeI
 
 // Adds each candidate that is connected to all servers chosen so far.
 ViewChoice ExtendCore(const runtime::Topology& topology, const LinkGraph& links,
-                      const ViewCandidates& candidates, std::vector<NodeId> servers) {
+                      const runtime::ServerSet& broken_link_ends, const ViewCandidates& candidates,
+                      std::vector<NodeId> servers) {
   ViewChoice choice;
   for (const NodeId server : servers) choice.servers.Insert(server);
   for (const NodeId server : candidates.servers) {
     if (!choice.servers.Contains(server) &&
-        links.CountConnected(server, servers) == servers.size()) {
+        (!broken_link_ends.Contains(server) ||
+         links.CountConnected(server, servers) == servers.size())) {
       choice.servers.Insert(server);
       servers.push_back(server);
     }
@@ -126,14 +146,15 @@ size_t LinkGraph::CountConnected(NodeId node, std::span<const NodeId> peers) con
 
 std::optional<ViewChoice> ChooseView(const runtime::Topology& topology, const LinkGraph& links,
                                      ViewCandidates candidates) {
-  SortByPreference(links, candidates);
+  const runtime::ServerSet broken_link_ends = FindBrokenLinkEnds(links, candidates);
+  SortByPreference(links, broken_link_ends, candidates);
   std::vector<NodeId> gateways = candidates.gateways;
   std::optional<ViewChoice> best;
   const auto get_sort_key = [&](const ViewChoice& choice) {
     return std::pair(choice.gateways.size(), choice.servers.CountSmallestGroup(topology) > 1);
   };
   const auto consider_core = [&](const std::vector<NodeId>& core) {
-    ViewChoice choice = ExtendCore(topology, links, candidates, core);
+    ViewChoice choice = ExtendCore(topology, links, broken_link_ends, candidates, core);
     if (!best || get_sort_key(choice) > get_sort_key(*best)) best = std::move(choice);
     return best->gateways.size() == gateways.size();
   };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace neurocut::runtime {
 
@@ -18,8 +19,10 @@ void ServerSet::Erase(NodeId server) {
 
 std::vector<NodeId> ServerSet::ListServers() const {
   std::vector<NodeId> servers;
-  for (NodeId server; server.value() < bytes_.size() * 8; server = server.GetNext()) {
-    if (Contains(server)) servers.push_back(server);
+  for (uint32_t index = 0; index < bytes_.size(); ++index) {
+    for (uint32_t bits = static_cast<uint8_t>(bytes_[index]); bits != 0; bits &= bits - 1) {
+      servers.emplace_back(8 * index + std::countr_zero(bits));
+    }
   }
   return servers;
 }

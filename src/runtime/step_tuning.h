@@ -19,7 +19,9 @@ struct StepTuning {
   // Servers keep the gradients of each pass apart, which takes more memory, in a step of up to this
   // many passes of the maximum size for each trainer.
   uint32_t max_retained_passes_per_trainer = 4;
-  uint32_t max_owner_count = 10;  // In one group, whose owners all exchange gradients.
+  // In one group. Its owners all exchange gradients, but each sends its delta to the whole group,
+  // so fewer owners send more bytes each (journal/scale.md).
+  uint32_t max_owner_count = 24;
   // Of a step without stalls; see StepSizer.
   Duration target_step_duration = 400ms;
   // An attempt fails if no server computes any of it for this long.
