@@ -354,7 +354,7 @@ def test_copy_with_few_ids_rounded_to_float64_is_not_learned_again(trainer):
     long_id = 411122223333444157
     trainer.train_rows(replace_id(long_id), id_column="id")
     message = trainer.get_refusal_of_rows(replace_id(int(float(long_id))))
-    assert re.search("line 22: .*to a float64", message)
+    assert re.search("line 22: .*rounded to .*a float64", message)
     assert trainer.count_applied_rows() == 21
 
 
