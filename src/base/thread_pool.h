@@ -58,6 +58,7 @@ class ThreadPool {
   void SetBackgroundWork(BackgroundWork work);
   // Replaces the previous source, and does not wait for its running slices.
   void SetSliceSource(std::shared_ptr<SliceSource> source);
+  bool has_slice_source() const { return slice_source_ != nullptr; }
   // Makes `worker_count` idle workers, if there are as many, look for background work.
   void WakeWorkers(size_t worker_count);
   // For background work, which otherwise goes before the tasks: runs those of the present RunTasks,

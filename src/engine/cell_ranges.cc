@@ -177,6 +177,12 @@ std::span<const uint32_t> FindSourcesInRange(std::span<const Activation> sources
           HWY_DYNAMIC_DISPATCH(StoreSourcesInRange)(sources, first_id, id_count, buffer.data())};
 }
 
+bool IsSearchedByPasses(const CellStore& store) {
+  const LocalIndex neuron_count = store.layer_offsets.back();
+  return !store.layers.has_ranges() && store.first_hidden_neuron() < neuron_count &&
+         store.FindLayer(store.first_hidden_neuron()) != store.FindLayer(neuron_count - 1);
+}
+
 size_t FindCellRanges(const model::ModelSettings& settings, const CellStore& store,
                       uint32_t layer_index, std::span<const Activation> sources, CellRanges& ranges,
                       ScratchArray<uint32_t>& buffer) {

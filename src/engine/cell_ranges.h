@@ -27,6 +27,9 @@ std::span<const uint32_t> FindSourcesInRange(std::span<const Activation> sources
                                              model::NeuronId first_id, uint32_t id_count,
                                              ScratchArray<uint32_t>& buffer);
 
+// Whether FindCellRanges may search the cells, which it reads in place at every version.
+bool IsSearchedByPasses(const CellStore& store);
+
 // Replaces `ranges` with one for each of `sources`, which are in layers before `layer_index`.
 // Returns the number of searches for a layer's boundary within a source's cells. The ranges are
 // unspecified if store.is_corrupt() afterward.

@@ -255,8 +255,11 @@ struct CellStore {
  private:
   // Returns the flipped bits.
   uint32_t IncrementWriteCount(LineIndex index) {
-    const WriteCount old_count = write_counts[index]++;
-    return old_count ^ write_counts[index];
+    const WriteCount old_count = write_counts[index];
+    const auto new_count = static_cast<WriteCount>(old_count + 1);
+    // CellLineReader::FindLines may read it concurrently.
+    std::atomic_ref(write_counts[index]).store(new_count, std::memory_order_relaxed);
+    return old_count ^ new_count;
   }
   void InitializeCell(ParameterIndex index, uint32_t key, float value) {
     CellLine& line = lines[index / kCellsPerLine];

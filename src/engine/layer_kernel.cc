@@ -119,18 +119,23 @@ class GroupEvaluator {
     return true;
   }
 
+  // The result is unspecified if the store is corrupt afterward.
+  model::NeuronId ReadNeuronId(LocalIndex neuron) {
+    const Candidate item = {.neuron = neuron};
+    model::NeuronId id = 0;
+    ReadNeuronCells<kBiasField, kOutputWeightField>(
+        std::span(&item, 1), &Candidate::neuron, [&](auto get_cell) {
+          const uint32_t bias_key = get_cell(neuron, kBiasField).key;
+          id = CellStore::JoinNeuronId(bias_key, get_cell(neuron, kOutputWeightField).key);
+        });
+    return id;
+  }
+
   // Appends the group's inputs that this partition owns to output_.
   [[gnu::noinline]] void AppendOwnedInputs() {
     const model::NeuronId first_id = store_.first_input;
-    uint32_t id_count = 0;
-    if (target_end_ != 0) {
-      const ParameterIndex last_cell = store_.GetNeuronCell(target_end_ - 1);
-      if (!store_.RecordCheck(store_.ComputeSyndromes(last_cell, last_cell + kNeuronFieldCount) ==
-                              0)) {
-        return;
-      }
-      id_count = store_.GetNeuronId(target_end_ - 1) - first_id + 1;
-    }
+    const uint32_t id_count = target_end_ == 0 ? 0 : ReadNeuronId(target_end_ - 1) - first_id + 1;
+    if (store_.is_corrupt()) return;
     uint32_t syndromes = 0;
     const size_t first_neuron = output_.neurons.items.size();
     for (uint32_t row = group_begin_; row < group_end_; ++row) {

@@ -1,6 +1,7 @@
 #include "engine/line_reader.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 // Highway compiles this file once for each instruction set.
@@ -151,10 +152,13 @@ bool CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines&
   lines.write_counts.clear();
   lines.write_counts.resize(indices.size());
   uint32_t* const write_counts = lines.write_counts.data();
-  const WriteCount* const stored_counts = store().write_counts.data();
+  // The count of a line that is being stored is replaced by that of its copy below.
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): atomic_ref has no const form.
+  auto* const stored_counts = const_cast<WriteCount*>(store().write_counts.data());
 #pragma GCC unroll 8
   for (size_t position = 0; position < indices.size(); ++position) {
-    write_counts[position] = stored_counts[indices[position]];
+    write_counts[position] =
+        std::atomic_ref(stored_counts[indices[position]]).load(std::memory_order_relaxed);
   }
   for (size_t step = old_lines_.size(); step-- > 0;) {
     // Until it lists a line, a step may have the bits of the step whose memory it reuses.

@@ -66,7 +66,7 @@ class Partition {
   void PrepareDeltas(Version version, std::vector<std::string> deltas);
   // Does about 0.3 ms of the work on each thread, and returns true once it is complete. Requires a
   // prepared version, and discards it on a failure. The background work of `threads` may read other
-  // versions meanwhile, and is paused while cells are written.
+  // versions meanwhile through OpenLines.
   StatusOr<bool> ComputePreparationSlice(ThreadPool& threads);
   // By range, the sums from AddOverwrittenHashes of the cells that were written since
   // PrepareDeltas. They outlast a value that is out of range, and are empty after any other

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/cell_ranges.h"
 #include "engine/range_digests.h"
 
 namespace neurocut::engine {
@@ -106,14 +107,20 @@ Status StepWriter::WriteParallelSlice(ThreadPool& threads) {
                          stored_part_count_ + 1 < part_offsets_.size();) {
     for (const Chunk& chunk : GetPart(stored_part_count_++)) count += chunk.records.size();
   }
-  const ThreadPool::BackgroundPause pause(threads);
-  has_started_storing_ = true;
+  if (!has_started_storing_) {
+    const ThreadPool::BackgroundPause pause(threads);
+    has_started_storing_ = true;
+    threads.SetSliceSource(nullptr);
+  }
+  // Shared work that has started since then, such as an obsolete update, reads cells in place too.
+  std::optional<ThreadPool::BackgroundPause> pause;
+  if (IsSearchedByPasses(store_) || threads.has_slice_source()) pause.emplace(threads);
   threads.RunTasks(stored_part_count_ - first_part, [&](size_t index, size_t) {
     for (const Chunk& chunk : GetPart(first_part + index)) StoreChunk(chunk);
   });
-  while (stored_chunk_count_ < part_offsets_[stored_part_count_]) {
-    FinishChunk(chunks_[stored_chunk_count_]);
-  }
+  if (stored_part_count_ + 1 < part_offsets_.size()) return OkStatus();
+  if (!pause) pause.emplace(threads);  // Passes read bias_bounds_.
+  for (const Chunk& chunk : chunks_) FinishChunk(chunk);
   return OkStatus();
 }
 

@@ -16,9 +16,9 @@ namespace neurocut::engine {
 // Writes the deltas of a step into the cells by ascending index, in slices. After every slice, a
 // failed one included, `step` and `old_lines` hold all that was overwritten. Not thread-safe.
 //
-// Background work must pause while cells change. So for a large step the workers first save all old
-// values and compute all new ones, also between the slices, and only the stores remain for the
-// pauses.
+// For a large step the workers first save all old values and compute all new ones, also between the
+// slices. Passes then read the copy of each line that changes, so they continue during the stores.
+// Otherwise background work pauses while cells change.
 class StepWriter {
  public:
   // The arguments must outlive this object. `overwritten_hashes` is for AddOverwrittenHashes.

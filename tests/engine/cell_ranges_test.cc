@@ -50,7 +50,8 @@ void CheckRanges(const model::ModelSettings& settings, const CellStore& store, u
   for (model::NeuronId id = settings.layers[layer].begin; id-- > 0;) sources.push_back({id, 1});
   CellRanges ranges;
   ScratchArray<uint32_t> buffer;
-  FindCellRanges(settings, store, layer, sources, ranges, buffer);
+  const size_t search_count = FindCellRanges(settings, store, layer, sources, ranges, buffer);
+  EXPECT_TRUE(search_count == 0 || IsSearchedByPasses(store));
   for (size_t position = 0; position < sources.size(); ++position) {
     uint32_t begin = sources[position].neuron;
     uint32_t size = 0;

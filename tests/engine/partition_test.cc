@@ -3,12 +3,15 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <cmath>
 #include <limits>
 #include <map>
 #include <numeric>
+#include <thread>
 
 #include "base/bytes.h"
+#include "engine/layer_scratch.h"
 #include "tests/engine/engine_cluster.h"
 #include "tests/support/explicit_network.h"
 #include "tests/support/random_network.h"
@@ -253,6 +256,49 @@ TEST_F(PartitionTest, PreparationOnSeveralThreadsIsInvisibleUntilItIsPromoted) {
   digests_[version] = partition_->ComputeDigest(threads);
   ExpectRestores(*LoadPartition(), ReadSnapshot(*partition_, version, ChunkScope::kSinceLoad),
                  version);
+}
+
+TEST_F(PartitionTest, WorkersEvaluateTheNewestVersionWhileAStepIsStored) {
+  const auto evaluate_layers = [this] {
+    std::vector<Activation> sources(network_->settings().input_count());
+    for (model::NeuronId id = 0; id < sources.size(); ++id) sources[id] = {id, 1};
+    const size_t source_offsets[] = {0, sources.size()};
+    std::map<model::NeuronId, std::pair<float, float>> neurons;
+    for (uint32_t layer_index = 0; layer_index < 2; ++layer_index) {
+      RowProgress row;
+      LayerScratch scratch;
+      LayerOutput output;
+      LayerKernel(*partition_, Version(0), layer_index, /*threshold=*/0, /*is_training=*/false)
+          .ComputeRows({sources.data(), source_offsets, {&row, 1}, UINT64_MAX}, kSliceWork, scratch,
+                       output);
+      for (const ActiveNeuron& neuron : output.neurons.items) {
+        neurons[neuron.id] = {neuron.activation, neuron.output_weight};
+      }
+    }
+    return neurons;
+  };
+  const auto expected_neurons = evaluate_layers();
+  ASSERT_GT(expected_neurons.size(), network_->settings().input_count());
+  ASSERT_FALSE(IsSearchedByPasses(partition_->store()));
+  partition_->PrepareDeltas(Version(1), EncodeDeltas(*partition_, MakeRandomChanges(400'000)));
+
+  // Relaxed, so that it hides no data race from ThreadSanitizer.
+  std::atomic<uint64_t> evaluation_count = 0;
+  ThreadPool threads(2);
+  threads.SetBackgroundWork([&](size_t) {
+    EXPECT_TRUE(evaluate_layers() == expected_neurons);
+    evaluation_count.fetch_add(1, std::memory_order_relaxed);
+    return true;
+  });
+  threads.WakeWorkers(1);
+  while (!partition_->ComputePreparationSlice(threads).value()) {
+    const uint64_t count = evaluation_count.load(std::memory_order_relaxed);
+    while (evaluation_count.load(std::memory_order_relaxed) < count + 2) std::this_thread::yield();
+  }
+  threads.SetBackgroundWork(nullptr);
+  EXPECT_FALSE(partition_->is_corrupt());
+  ASSERT_TRUE(partition_->PromotePreparedVersion().ok());
+  EXPECT_TRUE(evaluate_layers() == expected_neurons);
 }
 
 TEST_F(PartitionTest, PreparationOnSeveralThreadsCanBeCutAndDiscardedAfterAnySlice) {
