@@ -117,9 +117,12 @@ TEST(PassTest, EndsEarlyWithoutGradientsOnceItIsOverItsBudget) {
 
     std::vector<GradientAccumulator> gradients = CreateAccumulators(cluster);
     const uint64_t previous_visit_count = cluster.workspace().visit_count();
-    LocalPass pass =
-        cluster.StartPass({batch.rows, cluster.parameters(), work / 20, batch.labels, {1000}},
-                          Version(0), 0, gradients);
+    LocalPass pass = cluster.StartPass({.rows = batch.rows,
+                                        .parameters = cluster.parameters(),
+                                        .work_budget = work / 20,
+                                        .labels = batch.labels,
+                                        .slice_row_counts = {1000}},
+                                       Version(0), 0, gradients);
     EXPECT_TRUE(pass.Finish(cluster.workspace()).is_over_budget);
     EXPECT_GT(pass.pass().result().work, work / 20);
     EXPECT_LT(cluster.workspace().visit_count() - previous_visit_count, work / 4);
