@@ -14,6 +14,11 @@ namespace {
 using engine::Appender;
 using engine::ScratchArray;
 
+// From this many occurrences, a list that goes whole to a few readers is not merged with those that
+// it overlaps. The sort would cost the router more than the bytes that it saves
+// (journal/one-machine-limits.md).
+constexpr size_t kMinSeparateListSize = 128;
+
 // Typical, so that a payload is seldom copied as it grows.
 size_t EstimateBytes(const ActivationList& list) {
   return 64 + 6 * list.neurons.size() + 2 * list.occurrences.size();
@@ -64,10 +69,13 @@ void LayerTable::AddList(PartitionId partition, const ReturnedList& returned) {
     origins_.push_back({.partition = partition, .begin = first_tag});
   }
   origins_.back().end = first_tag + list.occurrences.size();
-  // The lists of partitions that hold consecutive ranges of the layer are already in order.
-  if (!blocks_.empty() && list.neurons[0] < blocks_.back().list.neurons.end()[-1])
-    is_sorted_ = false;
-  if (blocks_.empty() ||
+  // The lists of partitions that hold consecutive ranges of the layer are already in order. Those
+  // of one server's threads overlap.
+  const bool overlaps = !blocks_.empty() && list.neurons[0] < blocks_.back().list.neurons.end()[-1];
+  const bool stays_separate = overlaps && returned.destinations[0].size() == 0 &&
+                              list.occurrences.size() >= kMinSeparateListSize;
+  if (overlaps && !stays_separate) is_sorted_ = false;
+  if (blocks_.empty() || stays_separate ||
       blocks_.back().list.occurrences.size() + list.occurrences.size() > kMaxListSize) {
     blocks_.emplace_back();
   }
