@@ -78,7 +78,7 @@ old engine was a further system in the same rounds; a third such comparison ran 
 with that. Noisy trials also gave MKL small batches in the two runs with the highest speed-ups. The engine's own gain is
 1.25 to 1.4 times. Applied to the earlier speed-ups of 1.9 and 2.2, that gives 2.4 to 3.0.
 
-On an idle machine without AVX-512, the engine of `7d05e86` [measured below that estimate](../docs/benchmark.md#forward-pass).
+On an idle machine without AVX-512, the engine of `7d05e86` [measured below that estimate](peers.md#forward-pass).
 Its own rate was about the same there as in the last line above, and the peers' rates were 1.6 to 2.6 times as high.
 
 ## What stands in the way

@@ -44,7 +44,7 @@ The tag `baseline` (8 x 3) failed 0.6x in three of three 15-second runs on this 
 
 Cache misses and instructions set the limit. These are estimates for 8 x 3, summed over all servers.
 They multiply the counts in [kernel-tiles.md](kernel-tiles.md) and
-[step-costs.md](step-costs.md) by the unit costs there and in [benchmark.md](../docs/benchmark.md#hardware-limits),
+[step-costs.md](step-costs.md) by the unit costs there and in [benchmark.md](peers.md#hardware-limits),
 which come from machine B.
 
 | Resource | One score | One training row |
@@ -97,7 +97,7 @@ work kept the load average between 14 and 75. Repeated runs differed by up to a 
   gateway's at these rates. At 2x, on a network with a fan-out of 1, one gateway used 1.0 cores.
 - Start-up and rejoin follow the partition's size: at 2 x 2, one thread [generates](generator.md#loading-a-partition)
   773 million connections, which took 32 of the 43 s. That layout misses the target of 30 s.
-- A short `verify` mostly generates the network. [Verification](../docs/benchmark.md#speed) has the rate of a long one.
+- A short `verify` mostly generates the network. [Verification](verification.md#speed-of-the-reference) has the rate of a long one.
 
 The file commands ran on the drafted model at 2 x 2, with the two data sets of [model.md](../docs/model.md). Figures are seconds, with
 the command's own CPU seconds in parentheses. `train` waits for one small step at a time, unless `--max-rows-in-flight` is raised.

@@ -80,3 +80,13 @@ and a page's filter is indexed by their high bits, so that a query touches few c
 
 One run checked the real limits, with `--step-rows 10000`. A file of 9 million rows took 289 s, and the first 528,000 ids expired. An extract of those was refused, and
 the whole file was skipped in 27 s. A window of 1 million known and 200,000 new rows needed no option, and took 16 s.
+
+## The rules for rounded ids
+
+Without `--assume exact-ids`, `train` refuses:
+
+- Two rows with the same label, fields and time, if one's id is the other's truncated or rounded to 15 or 16 digits, or its float64 (the nearest, or that of pandas' CSV parser), written exactly or with the shortest or 17 digits. Either may be the learned one, or both may be in the command. An id within a run of consecutive integers counts as exact.
+- A file whose long ids have only zeros after the 15th digit: all of them, with 4 such zeros in total, or consecutive ones with 20. This finds a copy whose fields have changed too.
+  With fewer zeros, a row with another id and other values is a new event.
+- Likewise, ids over 2^24 that are float32 values, as after a cast of the table. Three ids of nine digits suffice to show that, and 14 just above 2^24.
+  With fewer, a row is refused if a learned row has its label, fields and time, and an id that the cast turns into its own.

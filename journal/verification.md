@@ -159,3 +159,16 @@ Threads insert during a step, and hold pointers to records. So a full table star
 
 **The replay is no faster.** On four threads it keeps 86% to 93% of the cores busy, at 95 to 140 us a row, and its profile is as flat as in the third round. The first digest takes 21 ns for each connection, or 3,300 CPU s at full size.
 Generating blocks of 32 sources took 14 ns instead of 19, which did not justify another method of `Network`. The initial biases are now read by all threads.
+
+## Speed of the reference
+
+`build/bin/reference_throughput MODEL THREAD_COUNT CACHE_MIB ROUND_COUNT` replays a synthetic history, in steps of 40,000
+training rows and 25,000 scores. The figures include regenerating the rows and the logistic regression. Each run had
+the default cache, on an AMD EPYC virtual machine that was busy with other work.
+
+| Network | Threads | Rows measured | CPU microseconds for a row |
+|---|---|---|---|
+| `examples/stand-in.toml` | 5 | 1.3 to 2.6 million, in three runs | 80 to 91 |
+| `examples/large.toml` | 6 | 2.6 to 5.2 million | 86 to 101 |
+
+The first digest reads the whole network, which takes about 30 CPU seconds for each 1.5 billion connections.
