@@ -74,7 +74,8 @@ void LayerTable::AddList(PartitionId partition, const ReturnedList& returned) {
   const bool overlaps = !blocks_.empty() && list.neurons[0] < blocks_.back().list.neurons.end()[-1];
   const bool stays_separate = overlaps && returned.destinations[0].size() == 0 &&
                               list.occurrences.size() >= kMinSeparateListSize;
-  if (overlaps && !stays_separate) is_sorted_ = false;
+  is_sorted_ &= !overlaps;
+  needs_merge_ |= overlaps && !stays_separate;
   if (blocks_.empty() || stays_separate ||
       blocks_.back().list.occurrences.size() + list.occurrences.size() > kMaxListSize) {
     blocks_.emplace_back();
@@ -145,7 +146,7 @@ void LayerTable::RemoveLowestActivations(std::span<const uint32_t> counts, RowTo
 void LayerTable::SealRows(std::span<const uint8_t> is_stopped, bool is_training) {
   if (is_training && !origins_.empty()) error_sums_.resize(origins_.back().end);
   if (layer_index_ > 0 && route_->destinations == 0) blocks_.clear();
-  if (!is_sorted_ || !removed_tags_.empty() || std::ranges::any_of(is_stopped, std::identity())) {
+  if (needs_merge_ || !removed_tags_.empty() || std::ranges::any_of(is_stopped, std::identity())) {
     RebuildBlocks(is_stopped);
   } else if (!error_sums_.empty()) {
     for (uint32_t tag = 0; Block & block : blocks_) {

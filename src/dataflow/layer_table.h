@@ -82,7 +82,8 @@ class LayerTable {
   uint32_t layer_index_;
   uint32_t row_count_;
 
-  bool is_sorted_ = true;     // Otherwise SealRows merges the blocks.
+  bool is_sorted_ = true;
+  bool needs_merge_ = false;  // Otherwise each block is sorted by itself.
   bool is_filtered_ = false;  // Otherwise every reader gets shared_lists_.
   ScratchVector<Block> blocks_;
   std::string shared_lists_;
