@@ -73,7 +73,9 @@ The simulator has mispredicted machines before, so the choice rests on the bytes
 | 10 owners, and 31 + 18 + 7 partitions | 23 | 50 | 622, and a discarded attempt | 207 |
 
 More owners exchange more gradient messages, which did not show: 21 ms a step against 20. The groups of 400 servers have at most ten trainers, so nothing changes there.
+A fixed count of 24 was wrong for small steps, where it only doubles the messages: 192 local servers in groups of 32, overloaded on four cores, trained 110 rows a second with it and 320 with ten, in one run each.
+So a group gets more than ten owners only while each has about 75 kB of delta. The simulated steps would then have about 21.
 More partitions also shrink the deltas, but cost each gateway a quarter more messages.
 
 Every controller runs the view policy about once a second, and it tested every pair of servers twice: 1.3 million tests on the thread that answers version reads. It now tests only the ends of broken links.
-The busiest controller had 7,000 messages a second, most of them version reads, which grow with the gateways.
+The busiest controller had 7,000 messages a second, most of them version reads, which grow with the gateways. 940 real processes did not fit the memory that we had for this check.

@@ -7,6 +7,7 @@ void AddClientOptions(CLI::App& command, ClientOptions& options) {
       .add_option("--url", options.urls,
                   fmt::format("Gateway URL; repeat it for failover (default: $NEUROCUT_URL, or {})",
                               kDefaultUrl))
+      ->delimiter(',')
       ->allow_extra_args(false);
   command.add_option("--ca-file", options.ca_file,
                      "PEM file of the authority that signed the gateways' certificates "
