@@ -9,8 +9,10 @@
 #include "api/configuration_json.h"
 #include "api/guard_status.h"
 #include "api/http/json_reader.h"
+#include "api/json_replies.h"
 #include "api/request_builder.h"
 #include "base/bytes.h"
+#include "model/added_fields.h"
 
 namespace neurocut::api {
 namespace {
@@ -45,8 +47,10 @@ bool AcceptsKey(Request::Kind kind, std::string_view key) {
   if (key == "change") return kind == Request::CHANGE_NODES;
   if (key == "retain_mb") return kind == Request::SET_RETENTION;
   if (IsLimitKey(key)) return kind == Request::SET_RUN_LIMITS;
+  if (key == "type") return kind == Request::ADD_FIELD;
   if (key == "field") {
-    return kind == Request::SUSPEND_REQUIRED_FIELDS || kind == Request::RESTORE_REQUIRED_FIELDS;
+    return kind == Request::ADD_FIELD || kind == Request::SUSPEND_REQUIRED_FIELDS ||
+           kind == Request::RESTORE_REQUIRED_FIELDS;
   }
   if (key == "final") return kind == Request::PAUSE;
   if (key == "producer_id") return kind == Request::PAUSE || kind == Request::RESUME;
@@ -71,7 +75,7 @@ Status ReadKind(JsonValue& value, Request& request) {
   return MakeError(kInvalid,
                    "action is {}; it must be pause, resume, create_snapshot, delete_snapshot, "
                    "rollback, set_rates, set_retention, set_run_limits, suspend_required_fields, "
-                   "restore_required_fields, change_nodes or finalize_upgrade",
+                   "restore_required_fields, add_field, change_nodes or finalize_upgrade",
                    QuoteExcerpt(name));
 }
 
@@ -125,9 +129,17 @@ Status ReadMember(std::string_view key, JsonValue& value, runtime::AdminCall& ca
   if (key == "field") {
     RETURN_IF_ERROR(ReadString(value, key, *request.mutable_field()));
     if (!request.field().empty() && request.field().size() <= kMaxFieldNameBytes) return OkStatus();
-    return MakeError(kInvalid,
-                     "field must have 1 to {} bytes; omit it to select all required fields",
-                     kMaxFieldNameBytes);
+    return MakeError(
+        kInvalid,
+        "field must have 1 to {} bytes, or {} for add_field; omit it to select all required fields",
+        kMaxFieldNameBytes, model::kMaxAddedFieldNameBytes);
+  }
+  if (key == "type") {
+    std::string type;
+    RETURN_IF_ERROR(ReadString(value, key, type));
+    request.set_is_field_numeric(type == "numeric");
+    if (type == GetFieldTypeName(request.is_field_numeric())) return OkStatus();
+    return MakeError(kInvalid, "type is {}; it must be categorical or numeric", QuoteExcerpt(type));
   }
   if (IsLimitKey(key)) {
     uint64_t limit = 0;
@@ -178,6 +190,8 @@ Json DescribeRequest(const Request& request) {
   if (request.has_feed_burst_rows()) json["feed_burst_rows"] = request.feed_burst_rows();
   if (request.has_feed_interval_rows()) json["feed_interval_rows"] = request.feed_interval_rows();
   if (!request.field().empty()) json["field"] = request.field();
+  if (request.kind() == Request::ADD_FIELD)
+    json["type"] = GetFieldTypeName(request.is_field_numeric());
   if (request.is_final()) json["final"] = true;
   if (request.allows_downtime()) json["allow_downtime"] = true;
   const auto& reflection = *wire::RateChange::GetReflection();
@@ -258,6 +272,10 @@ StatusOr<runtime::AdminCall> ParseAdminRequest(std::string& body) {
   }
   if (request.kind() == Request::SET_RETENTION && std::ranges::count(keys, "retain_mb") == 0) {
     return MakeError(kInvalid, "retain_mb is missing");
+  }
+  if (request.kind() == Request::ADD_FIELD &&
+      (request.field().empty() || std::ranges::count(keys, "type") == 0)) {
+    return MakeError(kInvalid, "add_field needs a field, and the type categorical or numeric");
   }
   if (request.kind() == Request::CHANGE_NODES && !request.has_change()) {
     return MakeError(kInvalid, "change is missing");

@@ -38,6 +38,11 @@ std::vector<std::string> ListFieldNames(const model::ModelSettings& settings) {
   return names;
 }
 
+std::vector<std::string> ListCountedFields(const model::ModelSettings& settings) {
+  return settings.features ? model::ListFieldsByAge(*settings.features)
+                           : std::vector<std::string>();
+}
+
 void AppendProducerMetrics(const wire::ClusterReport& report, Families& families) {
   const auto add_family = [&](std::string_view name, std::string help, auto get_value) {
     auto& family = AddFamily(name, std::move(help), families);
@@ -63,12 +68,12 @@ void AppendTrafficMetrics(const wire::TrafficCounts& counts, const model::ModelS
   for (const auto& [operation, fields] : operations) {
     AddSeries(transactions, fields->transaction_count(), {{"operation", operation}});
   }
-  const std::vector<std::string> names = ListFieldNames(settings);
+  const std::vector<std::string> names = ListCountedFields(settings);
   auto& absent = AddFamily("absent_values_total", "Transactions that lack the field.", families);
   for (const auto& [operation, fields] : operations) {
-    for (size_t index = 0; index < names.size(); ++index) {
-      AddSeries(absent, fields->absent_counts().at(index),
-                {{"field", names[index]}, {"operation", operation}});
+    for (size_t index = 0;
+         const uint64_t count : runtime::ListAbsentCounts(*fields, names.size())) {
+      AddSeries(absent, count, {{"field", names[index++]}, {"operation", operation}});
     }
   }
 }

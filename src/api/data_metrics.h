@@ -12,6 +12,8 @@ namespace neurocut::api {
 std::string GetProducerKindName(wire::ProducerReport::Kind kind);
 // By field index. Empty for a model without features.
 std::vector<std::string> ListFieldNames(const model::ModelSettings& settings);
+// In the order of wire::FieldCounts.
+std::vector<std::string> ListCountedFields(const model::ModelSettings& settings);
 
 // Of the whole cluster.
 void AppendProducerMetrics(const wire::ClusterReport& report, Families& families);

@@ -110,13 +110,8 @@ Json DescribeScores(const wire::TrafficCounts& recent, const wire::TrafficCounts
 Json DescribeAbsentValues(const wire::FieldCounts& recent, const wire::FieldCounts& earlier,
                           std::span<const std::string> names, std::string_view operation,
                           Json& warnings) {
-  const auto list_counts = [&](const wire::FieldCounts& counts) {
-    std::vector<uint64_t> list(counts.absent_counts().begin(), counts.absent_counts().end());
-    list.resize(names.size());
-    return list;
-  };
-  const std::vector<uint64_t> recent_counts = list_counts(recent);
-  const std::vector<uint64_t> earlier_counts = list_counts(earlier);
+  const std::vector<uint64_t> recent_counts = runtime::ListAbsentCounts(recent, names.size());
+  const std::vector<uint64_t> earlier_counts = runtime::ListAbsentCounts(earlier, names.size());
   for (size_t index = 0;
        index < names.size() && earlier.transaction_count() >= kMinBaselineRowCount; ++index) {
     const Share absent(recent_counts[index], recent.transaction_count());
@@ -139,7 +134,7 @@ void AddDataStatus(const wire::ClusterReport& report, const model::ModelSettings
   const wire::TrafficCounts& earlier = report.traffic().earlier();
   wire::TrafficCounts recent = report.traffic().total();
   runtime::AddTrafficCounts(earlier, -1, recent);
-  const std::vector<std::string> names = ListFieldNames(settings);
+  const std::vector<std::string> names = ListCountedFields(settings);
   Json warnings = Json::array();
   status["active_producers"] = DescribeProducers(report, warnings);
   status["scores"] = DescribeScores(recent, earlier, warnings);

@@ -43,9 +43,10 @@ StatusOr<wire::FileRows> ParseFileRows(std::string_view text, uint64_t sequence,
                      "file_rows must have {} to {} id_keys and as many content_keys", min_key_count,
                      max_key_count);
   }
-  if (std::max(rows.id_column().size(), rows.time_column().size()) > kMaxColumnNameBytes) {
+  if (std::max({rows.id_column().size(), rows.time_column().size(), rows.weight_column().size()}) >
+      kMaxColumnNameBytes) {
     return MakeError(StatusCode::kOutOfRange,
-                     "the name of the id or time column exceeds the limit of {} bytes",
+                     "the name of the id, time or weight column exceeds the limit of {} bytes",
                      kMaxColumnNameBytes);
   }
   return rows;

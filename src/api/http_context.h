@@ -43,6 +43,8 @@ struct ServerContext {
   const std::shared_ptr<runtime::TrafficCounters> traffic =
       options.traffic ? options.traffic
                       : std::make_shared<runtime::TrafficCounters>(options.settings);
+  // Reply handlers share it, because they may outlive the server.
+  const std::shared_ptr<FieldRegistry> fields = std::make_shared<FieldRegistry>(options.settings);
   std::atomic<size_t> connection_count = 0;
   std::atomic<size_t> buffered_bytes = 0;
   std::atomic<TimePoint> grace_end_time = kDistantFuture;  // Set by HttpServer::Drain.

@@ -196,6 +196,8 @@ Status HttpSession::StartOperation(Operation operation, HttpMessage& message) {
     pipeline_.StartRows(BodyType::kRestInference, message.body, message.inference_header_length);
   } else if (operation == Operation::kReady || operation == Operation::kModelReady) {
     pipeline_.StartReadinessProbe();
+  } else if (operation == Operation::kModel || operation == Operation::kModelMetadata) {
+    pipeline_.StartFieldRead();
   } else if (operation == Operation::kExport) {
     wire::ExportRequest request;
     if (!request.ParseFromString(message.body)) {
@@ -320,7 +322,8 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
   } else if (request.operation == Operation::kServerMetadata) {
     AppendRestMetadata(DescribeServer(), body);
   } else if (request.operation == Operation::kModelMetadata) {
-    AppendRestMetadata(DescribeModel(options.settings, options.model_name), body);
+    AppendRestMetadata(DescribeModel(server_.fields->GetSnapshot()->settings, options.model_name),
+                       body);
   } else if (const auto* train = std::get_if<runtime::TrainReply>(&request.reply)) {
     AppendTrainReply(*train, body);
   } else if (const auto* producer = std::get_if<runtime::ProducerReply>(&request.reply)) {
@@ -340,7 +343,8 @@ void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
   } else if (request.operation == Operation::kPage) {
     body = GetStatusPage().html;
   } else {
-    AppendModelReply(options.settings, options.model_text, options.model_fingerprint, body);
+    AppendModelReply(*server_.fields->GetSnapshot(), request.has_read_fields, options.model_text,
+                     options.model_fingerprint, body);
   }
 }
 
@@ -362,7 +366,9 @@ const std::string& HttpSession::GetStatusBody(SharedStatus& status, Operation op
     samples.push_back({"neurocut_http_buffered_bytes", "Bytes held for requests and responses.",
                        static_cast<double>(server_.buffered_bytes)});
     Families families;
-    AppendTrafficMetrics(server_.traffic->ReadCounts(), options.settings, families);
+    server_.fields->AddFields(status.reply.added_fields);
+    AppendTrafficMetrics(server_.traffic->ReadCounts(), server_.fields->GetSnapshot()->settings,
+                         families);
     body.text = server_.metrics.Serialize(status.reply, options.topology, now, samples,
                                           std::move(families));
   }

@@ -109,8 +109,15 @@ void AppendProducerReply(const runtime::ProducerReply& reply, std::string& outpu
   output += "}\n";
 }
 
-void AppendModelReply(const model::ModelSettings& settings, std::string_view model_text,
-                      uint64_t fingerprint, std::string& output) {
+void AppendModelReply(const FieldRegistry::Snapshot& fields, bool are_fields_current,
+                      std::string_view model_text, uint64_t fingerprint, std::string& output) {
+  const model::ModelSettings& settings = fields.settings;
+  Json added_fields = Json::array();
+  for (const wire::AddedFields::Field& field : fields.added.fields()) {
+    added_fields.push_back({{"name", field.name()},
+                            {"type", GetFieldTypeName(field.is_numeric())},
+                            {"version", field.version()}});
+  }
   Json features;
   if (settings.features) {
     features = {{"categorical", settings.features->categorical},
@@ -120,6 +127,8 @@ void AppendModelReply(const model::ModelSettings& settings, std::string_view mod
   AppendJson(
       {{"features", std::move(features)},
        {"canonical_categories", settings.features && settings.features->has_canonical_categories},
+       {"added_fields", std::move(added_fields)},
+       {"fields_current", are_fields_current},
        {"input_count", settings.input_count()},
        {"neuron_count", settings.neuron_count()},
        {"fingerprint", fmt::format("{:016x}", fingerprint)},

@@ -7,6 +7,7 @@
 
 #include "api/http/json_text.h"
 #include "base/bytes.h"
+#include "base/error_name.h"
 #include "base/random.h"
 #include "model/categories.h"
 
@@ -21,7 +22,19 @@ RequestBuilder::RequestBuilder(const model::ModelSettings& settings,
       field_row_serials_(encoder_.fields().size()),
       traffic_(traffic),
       present_counts_(encoder_.fields().size()),
-      required_fields_(encoder_, settings.guards.required_fields) {}
+      required_fields_(encoder_, settings.guards.required_fields) {
+  if (!has_features_ || settings.features->added.empty()) return;
+  for (const std::string& name : model::ListFieldsByAge(*settings.features)) {
+    indices_by_age_.push_back(encoder_.FindField(name)->index);
+  }
+}
+
+void RequestBuilder::CountFields(runtime::FieldCounters& counters) const {
+  if (indices_by_age_.empty()) return counters.AddTransactions(row_count(), present_counts_);
+  std::vector<uint32_t> counts = indices_by_age_;
+  for (uint32_t& entry : counts) entry = present_counts_[entry];
+  counters.AddTransactions(row_count(), counts);
+}
 
 void RequestBuilder::Reset(bool hashes_field_values) {
   // Copy assignment keeps the capacity, so that small requests allocate nothing.
@@ -45,7 +58,9 @@ Status RequestBuilder::CheckAcceptsTransactions() const {
 
 StatusOr<const model::Field*> RequestBuilder::FindField(std::string_view name) const {
   if (const model::Field* field = encoder_.FindField(name)) return field;
-  return MakeError(StatusCode::kInvalidArgument, "unknown field {}", QuoteExcerpt(name));
+  return AttachErrorName(
+      MakeError(StatusCode::kInvalidArgument, "unknown field {}", QuoteExcerpt(name)),
+      kUnknownField);
 }
 
 Status AddFieldContext(const Status& status, const model::Field& field) {
@@ -169,7 +184,7 @@ StatusOr<runtime::ScoreRequest> RequestBuilder::BuildScoreRequest(
     }
     request.timeout = std::chrono::milliseconds(*parameters.timeout_ms);
   }
-  if (CountsFields()) traffic_->scored_fields().AddTransactions(row_count(), present_counts_);
+  if (CountsFields()) CountFields(traffic_->scored_fields());
   return request;
 }
 
@@ -206,7 +221,7 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
     return MakeError(StatusCode::kInvalidArgument, "max_step_rows must be from 1 to {}",
                      model::kMaxRowsPerStep);
   }
-  if (CountsFields()) traffic_->trained_fields().AddTransactions(row_count(), present_counts_);
+  if (CountsFields()) CountFields(traffic_->trained_fields());
   runtime::TrainRequest request{
       *std::move(parameters.producer_id), *parameters.sequence,     rows_.Encode(),
       *std::move(parameters.labels),      parameters.return_scores, parameters.only_if_first};

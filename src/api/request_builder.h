@@ -60,6 +60,7 @@ class RequestBuilder {
   // Fails for a network that takes raw inputs only.
   Status CheckAcceptsTransactions() const;
   const std::vector<model::Field>& fields() const { return encoder_.fields(); }
+  // The error has the name kUnknownField.
   StatusOr<const model::Field*> FindField(std::string_view name) const;
 
   // Sets a field of the present row. A missing value sets no input. A numeric field takes the text
@@ -95,6 +96,7 @@ class RequestBuilder {
   Status CheckHasRows() const;
   Status CheckAcceptsRow() const;
   bool CountsFields() const { return traffic_ != nullptr && !has_raw_inputs_; }
+  void CountFields(runtime::FieldCounters& counters) const;
 
   const bool has_features_;
   const uint32_t input_count_;
@@ -108,6 +110,8 @@ class RequestBuilder {
   uint64_t row_serial_ = 1;
   runtime::TrafficCounters* const traffic_;
   std::vector<uint32_t> present_counts_;  // For each field, the rows in which it set an input.
+  // The field indices in the order of model::ListFieldsByAge. Empty without an added field.
+  std::vector<uint32_t> indices_by_age_;
   AbsentFieldTracker required_fields_;
   std::optional<RowExpander> expander_;
   bool has_raw_inputs_ = false;

@@ -115,11 +115,18 @@ void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_vi
     request.reply = absl::ResourceExhaustedError("the gateway cannot parse all scores in time");
     return;
   }
+  ParseRows(type, body, header_length);
+}
+
+void RequestPipeline::ParseRows(BodyType type, std::string& body, std::string_view header_length) {
   const size_t request_index = requests_.size() - 1;
+  thread_.parser.UpdateFields(*server_.fields);
   if (type != BodyType::kTrainJson || thread_.parse_limiter.AdmitInlineTraining(body.size())) {
     if (std::optional<ParsedBody> parsed = thread_.parser.ParseWithinBudget(
             type, body, header_length, {server_.options.limits.max_inline_body_bytes})) {
-      return SubmitBody(request_index, *std::move(parsed), requests_.back().received_at);
+      const PendingRequest& request = requests_.back();
+      return SubmitBody(request_index, *std::move(parsed),
+                        request.has_read_fields ? BootClock::now() : request.received_at);
     }
   }
   is_parsing_ = true;
@@ -131,6 +138,7 @@ void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_vi
                              cancellation = cancellation_.get_token(),
                              on_parsed = MakeHandler<ParsedBody>(request_index)](
                                 BodyParser& parser, size_t max_work) mutable {
+    parser.UpdateFields(*server.fields);
     std::optional<ParsedBody> parsed =
         parser.ParseWithinBudget(type, body, header_length, {max_work, cancellation});
     if (!parsed) return false;
@@ -138,6 +146,28 @@ void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_vi
     on_parsed(*std::move(parsed));
     return true;
   });
+}
+
+void RequestPipeline::ParseAgainAfterFieldRead(std::shared_ptr<RetainedBody> body, Status error) {
+  requests_.back().has_read_fields = true;
+  SetSize(requests_.back(), 0, body->bytes.size());
+  deferred_start_ = [this, body = std::move(body), error = std::move(error)] {
+    SetSize(requests_.back(), 0, 0);
+    if (server_.fields->added_count() == body->added_field_count) return error;
+    ParseRows(body->type, body->bytes, body->header_length);
+    return OkStatus();
+  };
+  StartFieldRead();
+}
+
+void RequestPipeline::StartFieldRead() {
+  server_.service.ReadAddedFields(
+      [fields = server_.fields,
+       on_done = thread_.inbox->MakeStatusHandler(IssueTicket(requests_.size() - 1))](
+          const StatusOr<wire::AddedFields>& added) mutable {
+        if (added.ok()) fields->AddFields(*added);
+        on_done(added.status());
+      });
 }
 
 void RequestPipeline::StartReadinessProbe() {
@@ -190,7 +220,8 @@ Status RequestPipeline::StartAfterTokenCheck(std::string token,
 bool RequestPipeline::ExpireTokenCheck(TimePoint now) {
   if (!deferred_start_) return false;
   PendingRequest& request = requests_.back();
-  if (!IsScore(request.operation) || now < request.received_at + request.score.timeout)
+  // A field read has a timeout of its own, and precedes the parsing of timeout_ms.
+  if (request.score.row_count == 0 || now < request.received_at + request.score.timeout)
     return false;
   deferred_start_ = nullptr;
   thread_.recipients.erase(std::exchange(request.ticket, 0));
@@ -246,6 +277,9 @@ void RequestPipeline::SubmitBody(size_t request_index, ParsedBody body, TimePoin
     const size_t row_count = train->labels.size();
     SetSize(request, row_count, train->CountBytes() + kRowOverheadBytes * row_count);
     server_.service.Train(std::move(*train), MakeHandler<runtime::TrainReply>(request_index));
+  } else if (body.retained && !request.has_read_fields) {
+    NEUROCUT_CHECK(&request == &requests_.back());  // IsFull holds until a body is parsed.
+    ParseAgainAfterFieldRead(std::move(body.retained), std::get<Status>(std::move(body.content)));
   } else {
     request.reply = std::get<Status>(std::move(body.content));
   }
@@ -290,6 +324,10 @@ bool RequestPipeline::AcceptReply(uint64_t request_number, ServiceReply reply) {
   if (const auto* status = std::get_if<std::shared_ptr<SharedStatus>>(&request.reply);
       status != nullptr && request.operation == Operation::kGuards && !(*status)->reply.guards) {
     request.reply = absl::UnavailableError("no majority of controllers answered in time");
+  }
+  // Clients and proxies also use this path to check a connection, so it needs no majority.
+  if (request.operation == Operation::kModel) {
+    request.has_read_fields = std::get<Status>(std::exchange(request.reply, OkStatus())).ok();
   }
   if (IsProbe(request.operation) && IsReady(request.GetStatus())) request.reply = OkStatus();
   return request_index == 0;

@@ -36,7 +36,8 @@ struct PendingRequest {
   ServiceReply reply;
   runtime::ScoreRequest score;  // Kept for scoring again. Its timeout counts from `received_at`.
   InferenceFormat format;
-  std::string body;          // Only after KeepBody.
+  std::string body;  // Only after KeepBody.
+  bool has_read_fields = false;
   std::string commit_token;  // Of a score, until its body is parsed.
   // The reply of a batch, while the admin state is read to find the last rollback.
   std::optional<runtime::TrainReply> held_acknowledgement;
@@ -70,6 +71,8 @@ class RequestPipeline {
   void StartRows(BodyType type, std::string& body, std::string_view header_length = {});
   void StartReadinessProbe();
   void StartStatusQuery();
+  // Once the reply is OK, ServerContext::fields has every acknowledged field.
+  void StartFieldRead();
   void StartProducerQuery(std::string producer_id);
   void StartLearnedRowsQuery(wire::LearnedRowsQuery query);
   void StartExport(wire::ExportRequest request);
@@ -102,6 +105,9 @@ class RequestPipeline {
   uint64_t IssueTicket(size_t request_index);
   template <typename Reply>
   runtime::ReplyHandler<Reply> MakeHandler(size_t request_index);
+  void ParseRows(BodyType type, std::string& body, std::string_view header_length);
+  // This gateway may not know of an added field yet, so `error` holds only after a version read.
+  void ParseAgainAfterFieldRead(std::shared_ptr<RetainedBody> body, Status error);
   void SubmitBody(size_t request_index, ParsedBody body, TimePoint now);
   void SubmitScore(size_t request_index, Version min_version, TimePoint now);
   // Returns false if the first request was submitted again.

@@ -10,6 +10,7 @@
 #include "api/node_health.h"
 #include "api/step_delay_status.h"
 #include "plan/placement.h"
+#include "runtime/added_fields.h"
 
 namespace neurocut::api {
 namespace {
@@ -111,7 +112,9 @@ void AppendStatusReply(const runtime::StatusReply& reply, const HttpServerOption
   json["guards"] = reply.guards ? DescribeGuards(*reply.guards) : Json();
   if (reply.report) {
     AddClusterReport(*reply.report, topology, json);
-    AddDataStatus(*reply.report, options.settings, topology, json);
+    model::ModelSettings settings{.features = options.settings.features};
+    runtime::ApplyAddedFields(reply.added_fields, settings);
+    AddDataStatus(*reply.report, settings, topology, json);
     for (std::string& warning : ListGuardWarnings(reply.guards.value_or(wire::GuardReport()))) {
       json["data_warnings"].push_back(std::move(warning));
     }

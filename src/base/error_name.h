@@ -14,6 +14,8 @@ inline constexpr std::string_view kBatchRolledBack = "batch_rolled_back";
 inline constexpr std::string_view kLabelRunExceeded = "label_run_exceeded";
 // Refines kInvalidArgument.
 inline constexpr std::string_view kLostCommits = "lost_commits";
+// Marks a request that an added field could make valid. No client sees it.
+inline constexpr std::string_view kUnknownField = "unknown_field";
 
 // Returns `error` with `name` as its public code. AddContext keeps it.
 Status AttachErrorName(Status error, std::string_view name);

@@ -116,6 +116,7 @@ std::optional<FeatureSettings> ReadFeatureSettings(TomlReader& reader, uint32_t 
   features.has_strict_categories =
       reader.ReadBoolean("features.strict_categories").value_or(defaults_version >= 5);
   features.decimal = read_names("features.decimal");
+  features.added = read_names("features.added");
   features.linear_input_count =
       reader.ReadInteger("features.linear_inputs", 0, kMaxNeuronCount).value_or(0);
   features.encodings.resize(reader.CountTables("features.encodings"));
@@ -166,6 +167,8 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
     RETURN_IF_ERROR(AddContext(ValidateCommonValue(features, encoding), context));
   }
   used_names.clear();
+  for (const std::string& name : features.added) RETURN_IF_ERROR(use_name("features.added", name));
+  used_names.clear();
   const auto categories =
       std::span(features.categorical).first(features.categorical.size() - features.timestamp_count);
   for (const auto& [key, names] : {std::pair("features.verbatim", &features.verbatim),
@@ -211,6 +214,7 @@ std::string FormatEncodingKeys(const FeatureSettings& features) {
   }
   text += FormatTomlNameList("verbatim", features.verbatim);
   text += FormatTomlNameList("decimal", features.decimal);
+  text += FormatTomlNameList("added", features.added);
   if (!features.encodings.empty()) {
     text += "encodings = [\n";
     for (const auto& [name, weight, quantiles, common, absent_weight] : features.encodings) {
@@ -253,6 +257,10 @@ std::string FormatFeatureSettings(const FeatureSettings& features) {
 void AppendEncodingFingerprint(const FeatureSettings& features, std::string& bytes) {
   for (const std::string& name : features.verbatim) {
     bytes += "verbatim";
+    AppendValue(bytes, HashBytes(name));
+  }
+  for (const std::string& name : features.added) {
+    bytes += "added";
     AppendValue(bytes, HashBytes(name));
   }
   if (features.has_canonical_categories && features.has_strict_categories) {

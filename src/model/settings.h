@@ -52,7 +52,12 @@ struct FeatureSettings {
   bool has_strict_categories = true;
   // The categories in which 1.10 is declared to equal 1.1, despite has_strict_categories.
   std::vector<std::string> decimal;
+  // The fields that a running cluster has added, oldest first. See model/added_fields.h.
+  std::vector<std::string> added;
 
+  bool IsAdded(const std::string& name) const {
+    return std::ranges::find(added, name) != added.end();
+  }
   bool ListsAsVerbatim(const std::string& name) const {
     return std::ranges::find(verbatim, name) != verbatim.end();
   }

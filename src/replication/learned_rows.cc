@@ -152,10 +152,13 @@ void LearnedRows::AddDeclaration(const wire::FileRows& rows, uint64_t version,
   const bool has_new_id = !rows.id_column().empty() && rows.id_column() != current.id_column();
   const bool has_new_time =
       !rows.time_column().empty() && rows.time_column() != current.time_column();
-  if (!has_new_statement && !has_new_id && !has_new_time) return;
+  const bool has_new_weight =
+      !rows.weight_column().empty() && rows.weight_column() != current.weight_column();
+  if (!has_new_statement && !has_new_id && !has_new_time && !has_new_weight) return;
   wire::FileDeclaration declaration = has_new_time ? wire::FileDeclaration() : current;
   declaration.set_version(version);
   declaration.set_id_column(has_new_id ? rows.id_column() : current.id_column());
+  declaration.set_weight_column(has_new_weight ? rows.weight_column() : current.weight_column());
   if (has_new_time) declaration.set_time_column(rows.time_column());
   if (rows.has_learned_until()) {
     declaration.set_learned_until(std::max(rows.learned_until(), declaration.has_learned_until()

@@ -25,9 +25,23 @@ void QueryRunner::GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply
       reply.current = version->current;
       reply.digest = version->record->digest();
       reply.applied_rows = version->record->applied_rows();
+      reply.added_fields = version->record->added_fields();
     }
     if (answer) reply.report = std::move(*answer->mutable_report());
     on_reply(std::move(reply));
+  };
+}
+
+void QueryRunner::ReadAddedFields(runtime::ReplyHandler<wire::AddedFields> on_reply) {
+  Query& query = queries_[environment_.DrawRandomBits()];
+  query.reply.emplace();  // Only the version is awaited.
+  query.read_id = versions_.StartRead();
+  query.deadline = environment_.GetTime() + environment_.tuning().GetReplyTimeout();
+  query.on_done = [on_reply = std::move(on_reply)](const std::optional<VersionSnapshot>& version,
+                                                   const std::optional<wire::QueryReply>&) mutable {
+    if (version) return on_reply(version->record->added_fields());
+    on_reply(
+        absl::UnavailableError("no majority of controllers confirmed the model's fields in time"));
   };
 }
 

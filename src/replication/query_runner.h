@@ -19,6 +19,7 @@ class QueryRunner {
       : environment_(environment), versions_(versions) {}
 
   void GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply);
+  void ReadAddedFields(runtime::ReplyHandler<wire::AddedFields> on_reply);
   void GetProducer(std::string producer_id, runtime::ReplyHandler<runtime::ProducerReply> on_reply);
   void QueryLearnedRows(wire::LearnedRowsQuery query,
                         runtime::ReplyHandler<runtime::ProducerReply> on_reply);

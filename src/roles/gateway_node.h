@@ -48,6 +48,10 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
     batches_.Train(std::move(request), std::move(on_reply));
   }
   void GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply) override;
+  void ReadAddedFields(runtime::ReplyHandler<wire::AddedFields> on_reply) override {
+    if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
+    queries_.ReadAddedFields(std::move(on_reply));
+  }
   void GetProducer(std::string producer_id,
                    runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
     if (!versions_.history_status().ok()) return on_reply(versions_.history_status());

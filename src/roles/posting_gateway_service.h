@@ -30,6 +30,9 @@ class PostingGatewayService final : public runtime::GatewayService {
   void GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply) override {
     PostCall(&runtime::GatewayService::GetStatus, std::move(on_reply));
   }
+  void ReadAddedFields(runtime::ReplyHandler<wire::AddedFields> on_reply) override {
+    PostCall(&runtime::GatewayService::ReadAddedFields, std::move(on_reply));
+  }
   void GetProducer(std::string producer_id,
                    runtime::ReplyHandler<runtime::ProducerReply> on_reply) override {
     PostCall(&runtime::GatewayService::GetProducer, std::move(producer_id), std::move(on_reply));

@@ -118,6 +118,7 @@ struct StatusReply {
   std::optional<wire::GuardReport> guards;  // At `current` or a later version.
   // It has every node of `report`. Null while the first configuration holds.
   std::shared_ptr<const Topology> topology;
+  wire::AddedFields added_fields;  // At `current`.
 
   bool CanScore(TimePoint now) const {
     return current && now - current->committed_after < kMaxVersionAge && !unreachable_partition &&
@@ -165,6 +166,10 @@ class GatewayService {
   }
   virtual void Train(TrainRequest request, ReplyHandler<TrainReply> on_reply) = 0;
   virtual void GetStatus(ReplyHandler<StatusReply> on_reply) = 0;
+  // The reply has every field whose addition was acknowledged before the call.
+  virtual void ReadAddedFields(ReplyHandler<wire::AddedFields> on_reply) {
+    on_reply(wire::AddedFields());
+  }
   virtual void GetProducer(std::string producer_id, ReplyHandler<ProducerReply> on_reply) = 0;
   // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the keys.
   virtual void QueryLearnedRows(wire::LearnedRowsQuery /*query*/,

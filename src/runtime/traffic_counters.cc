@@ -16,8 +16,12 @@ void AddCountList(const CountList& counts, int factor, CountList& sum) {
 }
 
 void AddFieldCounts(const wire::FieldCounts& counts, int factor, wire::FieldCounts& sum) {
+  CountList& sums = *sum.mutable_absent_counts();
+  sums.Resize(std::max(sums.size(), counts.absent_counts_size()), sum.transaction_count());
+  for (int index = 0; const uint64_t count : ListAbsentCounts(counts, sums.size())) {
+    sums[index++] += factor * count;
+  }
   sum.set_transaction_count(sum.transaction_count() + factor * counts.transaction_count());
-  AddCountList(counts.absent_counts(), factor, *sum.mutable_absent_counts());
 }
 
 size_t CountFields(const model::ModelSettings& settings) {
@@ -32,9 +36,13 @@ FieldCounters::FieldCounters(const model::ModelSettings& settings)
 
 void FieldCounters::AddTransactions(uint32_t transaction_count,
                                     std::span<const uint32_t> present_counts) {
-  NEUROCUT_CHECK(present_counts.size() == absent_counts_.size());
+  NEUROCUT_CHECK(present_counts.size() >= absent_counts_.size() &&
+                 present_counts.size() <= absent_counts_.size() + added_present_counts_.size());
   transaction_count_ += transaction_count;
-  for (size_t index = 0; index < present_counts.size(); ++index) {
+  for (size_t index = 0; const uint32_t count : present_counts.subspan(absent_counts_.size())) {
+    added_present_counts_[index++] += count;
+  }
+  for (size_t index = 0; index < absent_counts_.size(); ++index) {
     if (present_counts[index] == transaction_count) continue;
     absent_counts_[index] += transaction_count - present_counts[index];
   }
@@ -44,8 +52,19 @@ wire::FieldCounts FieldCounters::ReadCounts() const {
   wire::FieldCounts counts;
   // In this order, no absent count exceeds the transaction count.
   for (const auto& count : absent_counts_) counts.add_absent_counts(count);
+  std::vector<uint64_t> present_counts(added_present_counts_.begin(), added_present_counts_.end());
+  while (!present_counts.empty() && present_counts.back() == 0) present_counts.pop_back();
   counts.set_transaction_count(transaction_count_);
+  for (const uint64_t count : present_counts) {
+    counts.add_absent_counts(counts.transaction_count() - count);
+  }
   return counts;
+}
+
+std::vector<uint64_t> ListAbsentCounts(const wire::FieldCounts& counts, size_t field_count) {
+  std::vector<uint64_t> list(counts.absent_counts().begin(), counts.absent_counts().end());
+  list.resize(field_count, counts.transaction_count());
+  return list;
 }
 
 void TrafficCounters::AddScores(std::span<const float> logits) {

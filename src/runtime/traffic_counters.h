@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "model/added_fields.h"
 #include "model/settings.h"
 #include "wire/status.pb.h"
 
@@ -21,13 +22,16 @@ class FieldCounters {
  public:
   explicit FieldCounters(const model::ModelSettings& settings);
 
-  // `present_counts` has, for each field, the number of those transactions that set it.
+  // `present_counts` has the number of those transactions that set each field, in the order of
+  // model::ListFieldsByAge. It may lack added fields, which then count as absent.
   void AddTransactions(uint32_t transaction_count, std::span<const uint32_t> present_counts);
+  // The absent_counts may likewise end early.
   wire::FieldCounts ReadCounts() const;
 
  private:
   std::atomic<uint64_t> transaction_count_ = 0;
-  std::vector<std::atomic<uint64_t>> absent_counts_;
+  std::vector<std::atomic<uint64_t>> absent_counts_;  // Of the initial fields.
+  std::array<std::atomic<uint64_t>, model::kMaxAddedFieldCount> added_present_counts_{};
 };
 
 // Thread-safe.
@@ -48,6 +52,9 @@ class TrafficCounters {
   std::atomic<double> score_sum_ = 0;
   std::array<std::atomic<uint64_t>, kScoreBucketBounds.size() + 1> score_counts_{};
 };
+
+// Returns the absent_counts of `field_count` fields.
+std::vector<uint64_t> ListAbsentCounts(const wire::FieldCounts& counts, size_t field_count);
 
 // These add `factor` times `counts` to `sum`, and first lengthen its lists where they are shorter.
 void AddLabelCounts(const wire::LabelCounts& counts, int factor, wire::LabelCounts& sum);

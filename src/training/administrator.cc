@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/added_fields.h"
 #include "runtime/cluster_version.h"
 #include "runtime/guards.h"
 #include "runtime/record_parameters.h"
@@ -353,6 +354,8 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
       *record.mutable_guards() = std::move(guards);
       return OkStatus();
     }
+    case Request::ADD_FIELD:
+      return runtime::AddRequestedField(parts_.settings, request, record);
     case Request::CHANGE_NODES:
       return ChangeNodes(request, action, record);
     case Request::SET_RETENTION:

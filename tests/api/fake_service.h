@@ -93,6 +93,16 @@ class FakeService final : public runtime::GatewayService {
     status_ = std::move(status);
   }
 
+  void AddField(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    added_fields_.add_fields()->set_name(name);
+  }
+
+  void ReadAddedFields(runtime::ReplyHandler<wire::AddedFields> on_reply) override {
+    const std::lock_guard lock(mutex_);
+    on_reply(added_fields_);
+  }
+
   Version GetVersion() {
     const std::lock_guard lock(mutex_);
     return version_;
@@ -184,6 +194,7 @@ class FakeService final : public runtime::GatewayService {
   bool is_holding_scores_ = false;
   std::deque<ScoreCall> score_calls_;
   std::deque<StatusCode> outcomes_;
+  wire::AddedFields added_fields_;
   runtime::StatusReply status_;
   Version version_{1};
   std::map<std::string, std::map<uint64_t, IdempotencyRecord>> idempotency_records_;

@@ -130,6 +130,35 @@ TEST_F(GrpcTest, AStreamKeepsRequestAndVersionOrderAndSurvivesErrors) {
   EXPECT_EQ(client.ReceiveStatusCode(call), 0);
 }
 
+TEST_F(GrpcTest, AStreamKeepsItsOrderWhileItReadsAddedFields) {
+  GrpcClient client(GetEndpoint());
+  service.AddField("device");
+  auto& metadata_call = client.StartCall("ModelMetadata", Frame([] {
+                                           inference::ModelMetadataRequest request;
+                                           request.set_name("fraud");
+                                           return request;
+                                         }()));
+  EXPECT_THAT(client.ReceiveMessage<inference::ModelMetadataResponse>(metadata_call)->DebugString(),
+              HasSubstr("device"));
+  service.AddField("shop");
+  const std::array names = {"shop", "unknown", "device"};
+  std::string body;
+  for (const char* name : names) {
+    inference::ModelInferRequest request = MakeRequest(1);
+    request.set_id(name);
+    request.mutable_inputs()->RemoveLast();
+    request.mutable_inputs(0)->set_name(name);
+    body += Frame(request);
+  }
+  auto& call = client.StartCall("ModelStreamInfer", body);
+  for (const std::string_view name : names) {
+    const auto response = client.ReceiveMessage<ModelStreamInferResponse>(call).value();
+    EXPECT_EQ(response.infer_response().id(), name);
+    EXPECT_EQ(response.error_message(),
+              name == "unknown" ? R"(invalid_argument: unknown field "unknown")" : "");
+  }
+}
+
 TEST_F(GrpcTest, AFullStreamResumesAsItsResponsesLeave) {
   options.limits.max_pipelined_requests = 2;
   options.limits.max_inline_body_bytes = 50'000;

@@ -37,7 +37,11 @@ def test_weights_are_validated_and_are_part_of_the_content(start_cluster):
     weighted_batch = make_batch(1, row_count=2)
     gateway.train_batch(weighted_batch | {"weights": [0, 1024]})
     assert gateway.train_batch(weighted_batch | {"weights": [-0.0, 1.024e3]})["duplicate"]
-    for other in batch | {"weights": [1, 2]}, weighted_batch, weighted_batch | {"weights": [1024, 0]}:
+    for other in (
+        batch | {"weights": [1, 2]},
+        weighted_batch,
+        weighted_batch | {"weights": [1024, 0]},
+    ):
         response = gateway.send_until_decided("/v1/train", other)
         assert (response.status_code, response.body["error"]["code"]) == (409, "batch_conflict")
 
@@ -63,7 +67,9 @@ def test_a_weighted_tenth_of_the_negatives_keeps_the_mean_score(start_cluster, t
         cluster = start_cluster(model=model_path, servers=1)
         cluster.run_client("train", path, label="fraud", weight_column=column)
         gateway = cluster.get_gateway()
-        mean_scores.append(statistics.mean(gateway.score_rows(make_transactions(2, 5000))["scores"]))
+        mean_scores.append(
+            statistics.mean(gateway.score_rows(make_transactions(2, 5000))["scores"])
+        )
         # The feed limit counts the sample like the whole period.
         assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] < 50
         cluster.stop()
@@ -98,13 +104,16 @@ def test_a_weight_is_part_of_a_row_in_a_file(start_cluster, tmp_path):
     header = "id,customer,w,fraud\n"
     for cell in "", "-1", "nan", "1025", "x":
         output = train_text("a.csv", f"{header}1,a,1,0\n2,b,{cell},1\n", exit_status=1)
-        assert 'line 3: column "W"' in output
+        assert 'line 3: column "w"' in output
     text = f"{header}1,a,1,0\n2,b,0.1,1\n"
     for column, cause in {"v": "is missing", "customer": "a field", "fraud": "the label"}.items():
         assert cause in train_text("a.csv", text, weight_column=column, exit_status=1)
     assert "Applied 2 rows" in train_text("a.csv", text)
     assert "Applied 0 rows" in train_text("a.csv", text)
-    assert "line 3" in train_text("a.csv", text, weight_column=None, exit_status=1)
+    assert "line 3" in train_text("a.csv", text, 1, weight_column=None, no_weight_column=True)
+    assert "Applied 0 rows" in train_text("a.csv", text, weight_column=None)  # It is remembered.
+    unweighted_text = "id,customer,fraud\n3,c,0\n"
+    assert "--no-weight-column" in train_text("d.csv", unweighted_text, 1, weight_column=None)
     assert "line 3" in train_text("b.csv", text.replace("0.1", "0.2"), exit_status=1)
     json_text = '{"w": 1e-1, "id": 2, "customer": "b", "fraud": 1}\n'
     assert "Applied 0 rows" in train_text("c.jsonl", json_text)

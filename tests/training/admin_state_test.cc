@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "consensus/register_client.h"
+#include "model/added_fields.h"
 #include "model/settings_checks.h"
 #include "runtime/configuration.h"
 #include "runtime/gateway_service.h"
@@ -36,6 +37,12 @@ TEST(AdminStateTest, RecordWithEverythingAtItsLimitFitsTheRegister) {
     layer.set_bias_rate(1);
     layer.set_clip(1);
     layer.set_output_rate(1);
+  }
+  for (size_t count = 0; count < model::kMaxAddedFieldCount; ++count) {
+    wire::AddedFields::Field& field = *record.mutable_added_fields()->add_fields();
+    field.set_name(std::string(model::kMaxAddedFieldNameBytes, 'x'));
+    field.set_is_numeric(true);
+    field.set_version(UINT64_MAX);
   }
   wire::AdminState& state = *record.mutable_admin_state();
   const std::string id(runtime::kMaxProducerIdBytes, 'x');

@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import math
 import os
+import time
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -16,6 +18,7 @@ from neurocut.rows import Row, Rows, convert_value, convert_weights, encode_rows
 from neurocut.transport import Gateway
 
 DEFAULT_URL = "http://127.0.0.1:8470"
+UNKNOWN_FIELD_CACHE_SECONDS = 10
 DEFAULT_SCORE_TIMEOUT_MS = 1900
 # A gateway answers a batch within 10 seconds and a query within 2. An attempt waits this much
 # longer than the gateway's own timeout before it fails over.
@@ -133,6 +136,7 @@ class Client:
         self._retry_timeout = retry_timeout
         self._cluster_id = ""
         self._newest_commit = (0, "")  # Its version and its token.
+        self._field_query_times: dict[str | None, float] = {}
         self._cached_model: dict[str, Any] | None = None
 
     def __enter__(self) -> Self:
@@ -306,14 +310,14 @@ class Client:
     def has_similar_field(self, name: str) -> bool:
         """Returns whether a field has this name, apart from letter case and surrounding spaces.
 
-        Only the first call sends a request.
+        The fields are cached, and read again for a name that they lack.
         """
-        fields = self._list_field_names()
+        fields = self._list_field_names(name)
         return any(field.strip().casefold() == name.strip().casefold() for field in fields)
 
     def is_verbatim_field(self, name: str) -> bool:
         """Returns whether the model lists `name` under `features.verbatim`."""
-        return name in (self._get_cached_model()["features"] or {}).get("verbatim", ())
+        return name in (self._get_cached_model(name)["features"] or {}).get("verbatim", ())
 
     def iterate_rows(self, rows: Rows) -> Iterator[Row]:
         """Returns a copy of each row. A frame's columns are converted for the model's fields."""
@@ -321,22 +325,30 @@ class Client:
             rows, self.has_similar_field, self.is_verbatim_field, self._is_noncanonical_category
         )
 
-    def _list_field_names(self) -> list[str]:
-        features = self._get_cached_model()["features"]
+    def _list_field_names(self, name: str | None = None) -> list[str]:
+        features = self._get_cached_model(name)["features"]
         return [*features["categorical"], *features["numeric"]] if features else []
 
     def _is_noncanonical_category(self, name: str) -> bool:
-        features = self._get_cached_model()["features"] or {}
+        features = self._get_cached_model(name)["features"] or {}
         return name in features.get("categorical", ()) and not self._is_canonical_category(name)
 
     def _is_canonical_category(self, name: str) -> bool:
-        model = self._get_cached_model()
+        model = self._get_cached_model(name)
         return bool(model.get("canonical_categories")) and name in model["features"]["categorical"]
 
-    def _get_cached_model(self) -> dict[str, Any]:
-        if self._cached_model is None:
-            self._cached_model = self.get_model()
-        return self._cached_model
+    def _get_cached_model(self, name: str | None) -> dict[str, Any]:
+        """Reads the model again if it lacks the field `name`, which may have been added since."""
+        model, now = self._cached_model, time.monotonic()
+        if model is not None:
+            features = model["features"]
+            if not features or name in features["categorical"] or name in features["numeric"]:
+                return model
+            if now < self._field_query_times.get(name, -math.inf) + UNKNOWN_FIELD_CACHE_SECONDS:
+                return model
+        model = self._cached_model = self.get_model()
+        self._field_query_times[name] = now
+        return model
 
     def _encode_rows(self, rows: Rows) -> dict[str, object]:
         return encode_rows(self.iterate_rows(rows), self._is_canonical_category)

@@ -152,6 +152,7 @@ Status GrpcCall::StartRequest(std::string& message) {
     RETURN_IF_ERROR(CheckGrpcModelName(message, server_.options.model_name));
   }
   if (operation == Operation::kInfer) pipeline_.StartRows(BodyType::kGrpcInference, message);
+  if (operation == Operation::kModelMetadata) pipeline_.StartFieldRead();
   if (operation == Operation::kReflection) pipeline_.KeepBody(std::move(message));
   if (operation == Operation::kReady || operation == Operation::kModelReady) {
     pipeline_.StartReadinessProbe();
@@ -194,7 +195,8 @@ void GrpcCall::AppendResponse(const PendingRequest& request, TimePoint now) {
   } else if (operation == Operation::kServerMetadata) {
     AppendMessage(DescribeServer().SerializeAsString());
   } else if (operation == Operation::kModelMetadata) {
-    AppendMessage(DescribeModel(options.settings, options.model_name).SerializeAsString());
+    AppendMessage(DescribeModel(server_.fields->GetSnapshot()->settings, options.model_name)
+                      .SerializeAsString());
   } else {
     AppendMessage(AnswerReflectionRequest(request.body));
   }

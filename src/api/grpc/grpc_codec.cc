@@ -13,6 +13,7 @@
 #include "api/inference/tensor.h"
 #include "api/json_replies.h"
 #include "base/bytes.h"
+#include "base/error_name.h"
 
 namespace neurocut::api {
 namespace {
@@ -186,9 +187,11 @@ StatusOr<runtime::ScoreRequest> ParseGrpcInference(std::string_view message,
   if (std::ssize(message) > budget &&
       !ChargeFields(message, *ModelInferRequest::descriptor(), budget)) {
     if (budget >= 0) return MakeError(kInvalid, "the message is not valid protobuf");
-    return MakeError(StatusCode::kOutOfRange,
-                     "the request has more elements than the limit of {} rows allows",
-                     model::kMaxRowsPerRequest);
+    return AttachErrorName(
+        MakeError(StatusCode::kOutOfRange,
+                  "the request has more elements than the limit of {} rows allows",
+                  model::kMaxRowsPerRequest),
+        kUnknownField);
   }
   ModelInferRequest request;
   RETURN_IF_ERROR(ParseMessage(message, request));

@@ -11,6 +11,7 @@
 #include "api/inference/tensor.h"
 #include "api/json_replies.h"
 #include "base/bytes.h"
+#include "base/error_name.h"
 
 namespace neurocut::api {
 namespace {
@@ -145,7 +146,8 @@ StatusOr<runtime::ScoreRequest> ParseRestInference(std::string& body,
   };
   const auto read_input = [&](JsonValue& value) {
     if (tensors.size() == GetMaxTensorCount(builder)) {
-      return MakeError(kInvalid, "the request has more inputs than the model");
+      return AttachErrorName(MakeError(kInvalid, "the request has more inputs than the model"),
+                             kUnknownField);
     }
     return ReadTensor(value, binary_reader, tensors.emplace_back());
   };

@@ -6,6 +6,7 @@
 #include "model/directory/applied_batch_table_file.h"
 #include "model/directory/model_file.h"
 #include "model/load_network.h"
+#include "runtime/added_fields.h"
 #include "tools/archive/step_files.h"
 #include "transport/posix_directory.h"
 
@@ -101,16 +102,28 @@ StatusOr<std::optional<model::ModelFile>> ReadInitialModel(const archive::Manife
 }
 
 // Returns no value if the archive has no intact step of `version`.
-std::optional<model::Digest> FindCommittedDigest(const Archive& archive, uint64_t version) {
+std::optional<wire::Record> FindCommittedRecord(const Archive& archive, uint64_t version) {
   const StepRun* file = archive.index.FindRun(version);
   if (file == nullptr) return std::nullopt;
-  model::Digest digest = 0;
+  wire::Record record;
   const Status status = VisitSteps(*archive.directory, archive.manifest.cluster_id(), *file,
                                    version, [&](const archive::Step& step) {
-                                     digest = step.record().digest();
+                                     record = step.record();
                                      return OkStatus();
                                    });
-  return status.ok() ? std::optional(digest) : std::nullopt;
+  return status.ok() ? std::optional(record) : std::nullopt;
+}
+
+// Without a record, only the snapshot itself tells which fields the cluster had added.
+wire::AddedFields ListAddedFields(const model::ModelSettings& settings) {
+  wire::AddedFields added;
+  if (!settings.features) return added;
+  for (const std::string& name : settings.features->added) {
+    wire::AddedFields::Field& field = *added.add_fields();
+    field.set_name(name);
+    field.set_is_numeric(std::ranges::count(settings.features->numeric, name) != 0);
+  }
+  return added;
 }
 
 // A snapshot's own checksums may be absent, and do not show that it is the cluster's version.
@@ -123,7 +136,12 @@ Status CheckSnapshot(const Archive& archive, uint64_t version, const model::Netw
   }
   if (fmt::format("{:016x}", network.GetFingerprint()) == archive.manifest.fingerprint())
     return OkStatus();
-  ASSIGN_OR_RETURN(const auto initial_model, ReadInitialModel(archive.manifest));
+  ASSIGN_OR_RETURN(auto initial_model, ReadInitialModel(archive.manifest));
+  const std::optional<wire::Record> record = FindCommittedRecord(archive, version);
+  if (initial_model && version != archive.manifest.initial_version()) {
+    runtime::ApplyAddedFields(record ? record->added_fields() : ListAddedFields(settings),
+                              initial_model->settings);
+  }
   if (initial_model &&
       FormatFixedSettings(initial_model->settings) != FormatFixedSettings(settings)) {
     return MakeError(StatusCode::kDataLoss,
@@ -132,8 +150,9 @@ Status CheckSnapshot(const Archive& archive, uint64_t version, const model::Netw
   }
   const bool is_initial =
       version == archive.manifest.initial_version() && initial_model && initial_model->contents;
-  const std::optional<model::Digest> digest = is_initial ? model::ComputeModelDigest(*initial_model)
-                                                         : FindCommittedDigest(archive, version);
+  std::optional<model::Digest> digest;
+  if (record) digest = record->digest();
+  if (is_initial) digest = model::ComputeModelDigest(*initial_model);
   ASSIGN_OR_RETURN(const model::ModelFile file, model::ReadModelFile(path));
   if (!digest || file.digest == digest) return OkStatus();
   return MakeError(StatusCode::kDataLoss,

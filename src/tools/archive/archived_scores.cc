@@ -5,6 +5,7 @@
 
 #include "api/json_request_parser.h"
 #include "model/sample_weights.h"
+#include "runtime/added_fields.h"
 #include "runtime/guards.h"
 #include "runtime/training_rates.h"
 #include "tools/archive/step_files.h"
@@ -122,6 +123,7 @@ StatusOr<model::Digest> ArchivedVersion::ApplySteps(const Archive& archive, cons
 }
 
 Status ArchivedVersion::ApplyStep(const archive::Step& step, float initial_output_bias_rate) {
+  runtime::ApplyAddedFields(step.record().added_fields(), settings_);
   if (step.batches().empty()) return OkStatus();
   std::vector<model::LabelledRows> batches(step.batches_size());
   RETURN_IF_ERROR(RunFallibleTasks(thread_pool_, batches.size(), [&](size_t index, size_t) {

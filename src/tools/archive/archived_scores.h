@@ -25,7 +25,8 @@ class ArchivedVersion {
   explicit ArchivedVersion(std::unique_ptr<model::Network> snapshot)
       : network_(std::move(snapshot)) {}
 
-  const model::ModelSettings& settings() const { return network_->settings(); }
+  // Those of the snapshot, with the fields of the version.
+  const model::ModelSettings& settings() const { return settings_; }
   reference::Reference& reference() { return reference_; }
 
  private:
@@ -35,6 +36,7 @@ class ArchivedVersion {
   Status ApplyStep(const archive::Step& step, float initial_output_bias_rate);
 
   const std::unique_ptr<model::Network> network_;
+  model::ModelSettings settings_ = network_->settings();
   ThreadPool thread_pool_{CountAvailableCores()};
   reference::Reference reference_{*network_, thread_pool_};
   bool has_used_first_arithmetic_ = false;

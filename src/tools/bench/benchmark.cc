@@ -85,7 +85,8 @@ StatusOr<std::unique_ptr<RowSource>> OpenRowSource(const BenchmarkOptions& optio
     return MakeOptionError("the cluster's model has no [features], so it takes no transactions");
   }
   if (options.rows_path.empty()) {
-    return CreateGeneratedRows(*model.features, model.input_count, options.settings.seed(),
+    // The verifier generates them again from the model file.
+    return CreateGeneratedRows(*model.initial_features, model.input_count, options.settings.seed(),
                                history);
   }
   TableOptions table_options = options.table;

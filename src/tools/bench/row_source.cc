@@ -1,5 +1,7 @@
 #include "tools/bench/row_source.h"
 
+#include <fmt/format.h>
+
 #include <charconv>
 #include <vector>
 

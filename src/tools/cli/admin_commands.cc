@@ -96,6 +96,17 @@ class AdminCommand {
     return AddOption(flag, std::move(key), description, parse)->type_name("FLOAT");
   }
 
+  // Exactly one of the flags must be given. Its name, without the dashes, is the value of `key`.
+  void AddChoice(const std::string& key, const std::map<std::string, std::string>& descriptions) {
+    CLI::App& group = *command_.add_option_group(key);
+    group.require_option(1);
+    for (const auto& [name, description] : descriptions) {
+      group.add_flag_callback(
+          "--" + name, [options = options_, key, value = name] { options->request[key] = value; },
+          description);
+    }
+  }
+
   void AddFlag(const std::string& flag, std::string key, const std::string& description) {
     command_.add_flag_callback(
         flag, [options = options_, key = std::move(key)] { options->request[key] = true; },
@@ -161,6 +172,16 @@ void AddGuardCommands(CLI::App& app) {
                           "", FormatGuardsReply);
 }
 
+void AddFieldCommands(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("fields", "Add a field to the running model");
+  group.require_subcommand(1);
+  AdminCommand add(group, "add", "Add a field as one version; it cannot be removed", "add_field",
+                   FormatFieldAction);
+  add.AddText("NAME", "field", "The field's name")->required();
+  add.AddChoice("type", {{"categorical", "Each value is a category"},
+                         {"numeric", "Values are numbers, in logarithmic buckets"}});
+}
+
 void AddSnapshotCommands(CLI::App& app) {
   CLI::App& group =
       *app.add_subcommand("snapshot", "Manage the versions that a rollback can restore");
@@ -178,6 +199,7 @@ void AddSnapshotCommands(CLI::App& app) {
 void AddAdminCommands(CLI::App& app) {
   AddTrainingCommands(app);
   AddGuardCommands(app);
+  AddFieldCommands(app);
   AddSnapshotCommands(app);
   AdminCommand rollback(app, "rollback", "Commit a snapshot's parameters as a new version",
                         "rollback", FormatSnapshotAction);

@@ -69,8 +69,9 @@ StatusOr<ClusterConnection> ConnectToCluster(const FileOptions& options, NoteHan
     noted_at = BootClock::now();
     on_note(fmt::format("Retrying: {}", GetMessage(error)));
   };
-  return ClusterConnection{
-      std::move(model), std::make_unique<BlockingClient>(std::move(endpoints), std::move(policy))};
+  auto client = std::make_unique<BlockingClient>(std::move(endpoints), std::move(policy));
+  RETURN_IF_ERROR(ConfirmFields(*client, model));
+  return ClusterConnection{std::move(model), std::move(client)};
 }
 
 }  // namespace neurocut::tools

@@ -114,7 +114,14 @@ void AddTrainCommand(CLI::App& app) {
                   "CSV or JSON Lines files, in order, or - for standard input")
       ->required();
   AddLabelOptions(command, file->table);
-  AddWeightOption(command, file->table);
+  CLI::Option* weight_column =
+      AddWeightOption(command, file->table)
+          ->description(
+              "Column with the factor of each row's loss (default: that of an earlier run)");
+  command
+      .add_flag("--no-weight-column", options->omits_weight_column,
+                "Do not use the weight column of an earlier run")
+      ->excludes(weight_column);
   CLI::Option* id_column =
       command.add_option("--id-column", options->id_column,
                          "Column that identifies each event (default: that of an earlier run)");

@@ -62,6 +62,13 @@ std::string FormatRatesReply(const Json& reply) {
                      FormatRates(reply.at("rates")));
 }
 
+std::string FormatFieldAction(const Json& reply) {
+  const Json& request = reply.at("action").at("request");
+  return fmt::format("Committed as version {}.\nThe model has the {} field {}.\n",
+                     GetActionVersion(reply), request.at("type").get<std::string>(),
+                     request.at("field").dump());
+}
+
 std::string FormatSnapshotAction(const Json& reply) {
   const uint64_t snapshot_version = reply.at("action").at("snapshot_version");
   const Json& name = reply.at("action").at("request").at("action");

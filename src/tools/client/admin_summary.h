@@ -10,6 +10,7 @@ namespace neurocut::tools {
 std::string FormatPauseReply(const nlohmann::json& reply);
 std::string FormatRatesReply(const nlohmann::json& reply);
 // For the creation or the deletion of a snapshot, and for a rollback.
+std::string FormatFieldAction(const nlohmann::json& reply);
 std::string FormatSnapshotAction(const nlohmann::json& reply);
 
 std::string FormatTrainingState(const nlohmann::json& reply);

@@ -1,13 +1,16 @@
 #include "tools/client/model_description.h"
 
+#include "model/added_fields.h"
 #include "model/feature_settings.h"
 #include "tools/client/json_response.h"
 
 namespace neurocut::tools {
 namespace {
 
-StatusOr<ModelDescription> FetchModelReply(BlockingClient& client) {
-  return ConvertResponse(client.Get("/v1/model"), [](const nlohmann::json& json) {
+using AddedFields = std::vector<std::pair<std::string, bool>>;  // The name, and if it is numeric.
+
+StatusOr<ModelDescription> FetchModelReply(BlockingClient& client, AddedFields& added_fields) {
+  return ConvertResponse(client.Get("/v1/model"), [&](const nlohmann::json& json) {
     ModelDescription description;
     json.at("toml").get_to(description.toml_text);
     json.at("fingerprint").get_to(description.fingerprint);
@@ -19,6 +22,10 @@ StatusOr<ModelDescription> FetchModelReply(BlockingClient& client) {
       features.at("numeric").get_to(description.features->numeric);
       description.features->has_canonical_categories = json.value("canonical_categories", false);
     }
+    description.are_fields_current = json.value("fields_current", true);
+    for (const nlohmann::json& field : json.value("added_fields", nlohmann::json::array())) {
+      added_fields.emplace_back(field.at("name"), field.at("type") == "numeric");
+    }
     return description;
   });
 }
@@ -26,7 +33,8 @@ StatusOr<ModelDescription> FetchModelReply(BlockingClient& client) {
 }  // namespace
 
 StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client) {
-  ASSIGN_OR_RETURN(ModelDescription description, FetchModelReply(client));
+  AddedFields added_fields;
+  ASSIGN_OR_RETURN(ModelDescription description, FetchModelReply(client, added_fields));
   // Only the model's text says how the fields are encoded.
   ASSIGN_OR_RETURN(model::TomlReader reader, model::TomlReader::Parse(description.toml_text));
   description.defaults_version = model::ReadDefaultsVersion(reader, model::kFirstDefaultsVersion);
@@ -38,7 +46,23 @@ StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client) {
     features->has_canonical_categories = description.features->has_canonical_categories;
     description.features = std::move(features);
   }
+  description.initial_features = description.features;
+  for (const auto& [name, is_numeric] : added_fields) {
+    if (description.features) model::AddField(name, is_numeric, *description.features);
+  }
   return description;
+}
+
+Status ConfirmFields(BlockingClient& client, ModelDescription& model) {
+  constexpr int kMaxAttemptCount = 10;
+  for (int count = 0; !model.are_fields_current; ++count) {
+    if (count == kMaxAttemptCount)
+      return absl::UnavailableError("no gateway confirms the model's fields");
+    // Unlike GET /v1/model, this fails while the gateway cannot read the version.
+    RETURN_IF_ERROR(client.Get("/v1/guards").status());
+    ASSIGN_OR_RETURN(model, FetchModelDescription(client));
+  }
+  return OkStatus();
 }
 
 }  // namespace neurocut::tools

@@ -20,8 +20,12 @@ struct ModelDescription {
   uint32_t defaults_version = model::kLatestDefaultsVersion;
   uint64_t max_visits_per_row = model::ModelSettings().max_visits_per_row;
   std::string fingerprint;  // Network::GetFingerprint as 16 hexadecimal digits.
+  std::optional<model::FeatureSettings> initial_features;  // Those of toml_text.
+  bool are_fields_current = true;  // Otherwise `features` may lack an added field.
 };
 
 StatusOr<ModelDescription> FetchModelDescription(BlockingClient& client);
+// Fetches `model` again unless its fields are current. Waits as long as `client` retries.
+Status ConfirmFields(BlockingClient& client, ModelDescription& model);
 
 }  // namespace neurocut::tools

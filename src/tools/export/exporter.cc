@@ -13,6 +13,7 @@
 #include "model/directory/network_writer.h"
 #include "replication/applied_batch_table.h"
 #include "replication/expired_actions.h"
+#include "runtime/added_fields.h"
 #include "runtime/guards.h"
 #include "runtime/training_rates.h"
 #include "tools/client/blocking_client.h"
@@ -119,6 +120,7 @@ StatusOr<model::ModelFile> WriteAppliedBatchTable(const wire::ExportReply& start
   model::ModelSettings& settings = model.settings;
   const wire::Record& record = start.record();
   settings = runtime::ReplaceRates(std::move(settings), record.rates());
+  runtime::ApplyAddedFields(record.added_fields(), settings);
   settings.guards = runtime::ExportGuardSettings(settings.guards, record);
   ReduceAdminState(table);
   auto idempotency_records =

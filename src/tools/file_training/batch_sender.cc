@@ -1,6 +1,7 @@
 #include "tools/file_training/batch_sender.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>

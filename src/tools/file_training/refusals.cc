@@ -44,7 +44,7 @@ Status MakeChangedRowsError(const RowSpool& spool, const std::vector<uint64_t>& 
   }
   return MakeError(
       StatusCode::kAlreadyExists,
-      "{}: the id in the column {} is that of {}, but its spelling, the label, a field "
+      "{}: the id in the column {} is that of {}, but its spelling, the label, the weight, a field "
       "or the time differs. A learned row cannot be replaced. Pass --assume corrected "
       "to skip these rows, or give an --id-column that identifies each event, or else "
       "--no-id-column",

@@ -87,6 +87,13 @@ RowKeyHasher::RowKeyHasher(const TableOptions& options)
                                   ? std::nullopt
                                   : std::optional(model::GetCategoryRules(options.features, name)));
   }
+  size_t slot = 0;
+  for (const auto* names : {&options.features.categorical, &options.features.numeric}) {
+    for (const std::string& name : *names) {
+      if (!options.features.IsAdded(name)) hashed_slots_.push_back(slot);
+      ++slot;
+    }
+  }
 }
 
 void RowKeyHasher::AppendText(std::string_view text) {
@@ -147,7 +154,7 @@ std::array<uint64_t, 2> RowKeyHasher::HashValues(const TableRow& row,
     readings_.fill(row.label ? "w1" : "w0");
     AppendNumber(fmt::to_string(row.weight));
   }
-  for (size_t slot = 0; slot < row.values.size(); ++slot) AppendField(slot, row.values[slot]);
+  for (const size_t slot : hashed_slots_) AppendField(slot, row.values[slot]);
   if (time) AppendText(fmt::to_string(time->first));
   return {HashBytes(readings_[0]), HashBytes(readings_[1])};
 }

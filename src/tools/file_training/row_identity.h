@@ -42,6 +42,8 @@ class RowKeyHasher {
   size_t categorical_count_;
   size_t first_timestamp_slot_;
   bool has_array_values_;
+  // Without added fields, so that an addition changes no learned row's key.
+  std::vector<size_t> hashed_slots_;
   // By slot. Absent for a field that is read verbatim.
   std::vector<std::optional<model::CategoryRules>> category_rules_;
   std::array<std::string, 2> readings_;  // The bytes that each reading of the values hashes.

@@ -128,6 +128,7 @@ class Trainer {
     common_rows.set_searched_version(searched_version);
     common_rows.set_id_column(spool_.id_column());
     common_rows.set_time_column(spool_.time_column());
+    common_rows.set_weight_column(options_.table.weight_column);
     common_rows.set_has_statement(statements_.DeclaresNewRows());
     if (statements_.learned_until) common_rows.set_learned_until(*statements_.learned_until);
     summary_.skipped_row_count = summary_.row_count - summary_.applied_row_count;
@@ -154,7 +155,7 @@ class Trainer {
   TrainSummary summary_;
 };
 
-// `kind` is "id" or "time".
+// `kind` is "id", "time" or "weight".
 std::string ChooseColumn(std::string_view kind, const std::string& given, bool is_omitted,
                          const std::string& remembered, const NoteHandler& on_note) {
   if (std::string name = NormalizeText(given); !name.empty() || is_omitted) return name;
@@ -201,7 +202,7 @@ Status CheckInputs(const RowSpool& spool, const TrainOptions& options,
 }  // namespace
 
 StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription& model,
-                                  const TrainOptions& options) {
+                                  TrainOptions options) {
   if (options.table.label_column.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "the label column's name is empty");
   }
@@ -215,6 +216,9 @@ StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription
                                        state.declaration().id_column(), options.on_note);
   std::string time_column = ChooseColumn("time", options.time_column, options.omits_time_column,
                                          state.declaration().time_column(), options.on_note);
+  std::string& weight_column = options.table.weight_column;
+  weight_column = ChooseColumn("weight", weight_column, options.omits_weight_column,
+                               state.declaration().weight_column(), options.on_note);
   if (statements.learned_until && time_column.empty()) {
     return absl::InvalidArgumentError("--assume learned-until requires --time-column");
   }

@@ -38,6 +38,7 @@ struct TrainOptions {
   // Whether this run does without the remembered column.
   bool omits_id_column = false;
   bool omits_time_column = false;
+  bool omits_weight_column = false;        // That of `table`.
   std::vector<std::string> statements;     // See Statements::Parse.
   std::optional<std::string> source_name;  // By default each file's base name.
   std::optional<uint32_t> batch_rows;
@@ -56,6 +57,6 @@ struct TrainOptions {
 // the model then has each row once. Fails with kAlreadyExists, before it sends a row, if that is in
 // doubt. After any error, another call applies no row twice, and `client` must not be reused.
 StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription& model,
-                                  const TrainOptions& options);
+                                  TrainOptions options);
 
 }  // namespace neurocut::tools

@@ -40,6 +40,7 @@ Status IngestLoop::RunUntilStopped() {
 }
 
 StatusOr<bool> IngestLoop::RunIteration() {
+  RETURN_IF_ERROR(parts_.fields.UpdateFields(BootClock::now()));
   bool has_read_labels = false;
   if (parts_.join != nullptr) {
     ASSIGN_OR_RETURN(has_read_labels, parts_.join->ReadLabels(BootClock::now()));

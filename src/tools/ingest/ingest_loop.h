@@ -6,6 +6,7 @@
 
 #include "tools/client/blocking_client.h"
 #include "tools/ingest/consumer_group.h"
+#include "tools/ingest/field_watcher.h"
 #include "tools/ingest/progress_reporter.h"
 
 namespace neurocut::tools::ingest {
@@ -20,6 +21,7 @@ class IngestLoop {
     KafkaClient& consumer;
     BlockingClient& batch_client;
     ProgressReporter& reporter;
+    FieldWatcher& fields;
     LabelJoin* join;
     ConsumerGroup* group;
   };

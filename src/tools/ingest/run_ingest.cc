@@ -21,7 +21,7 @@ StatusOr<std::unique_ptr<KafkaClient>> CreateConsumer(IngestContext& context,
       context.options, std::max(kTotalPrefetchBytes / partition_count, kMinPartitionPrefetchBytes));
 }
 
-StatusOr<std::string> ConsumeTopics(IngestContext& context,
+StatusOr<std::string> ConsumeTopics(IngestContext& context, FieldWatcher& fields,
                                     const std::vector<Endpoint>& endpoints) {
   const IngestOptions& options = context.options;
   const std::string cluster_id = endpoints.front().cluster->GetId();
@@ -43,8 +43,9 @@ StatusOr<std::string> ConsumeTopics(IngestContext& context,
     options.on_note("Joining the consumer group " + name);
   }
   BlockingClient batch_client(endpoints);
-  RETURN_IF_ERROR(IngestLoop({context, *consumer, batch_client, reporter, join.get(), group.get()})
-                      .RunUntilStopped());
+  RETURN_IF_ERROR(
+      IngestLoop({context, *consumer, batch_client, reporter, fields, join.get(), group.get()})
+          .RunUntilStopped());
   return reporter.FormatCounts();
 }
 
@@ -54,7 +55,9 @@ StatusOr<std::string> RunIngest(const IngestOptions& options,
                                 const std::vector<Endpoint>& endpoints) {
   ASSIGN_OR_RETURN(BrokerQueries brokers, BrokerQueries::Create(options));
   BlockingClient query_client(endpoints);
-  ASSIGN_OR_RETURN(const ModelDescription model, FetchModelDescription(query_client));
+  ASSIGN_OR_RETURN(ModelDescription model, FetchModelDescription(query_client));
+  BlockingClient start_client(endpoints, {.retry_timeout = kStartTimeout});
+  RETURN_IF_ERROR(ConfirmFields(start_client, model));
   if (!model.features) {
     return absl::InvalidArgumentError("the model has no [features], so it takes no transactions");
   }
@@ -67,10 +70,9 @@ StatusOr<std::string> RunIngest(const IngestOptions& options,
   IngestContext context{options, brokers, record, parsers, dead_letters.get()};
   RETURN_IF_ERROR(CheckTopics(context));
   // The cluster id names the group and the label table. A starting gateway has none to send.
-  RETURN_IF_ERROR(BlockingClient(endpoints, {.retry_timeout = kStartTimeout})
-                      .Get("/v1/producers/" + record.GetProducerId(0, 0))
-                      .status());
-  return ConsumeTopics(context, endpoints);
+  RETURN_IF_ERROR(start_client.Get("/v1/producers/" + record.GetProducerId(0, 0)).status());
+  FieldWatcher fields(context, query_client, model);
+  return ConsumeTopics(context, fields, endpoints);
 }
 
 }  // namespace neurocut::tools::ingest

@@ -15,6 +15,12 @@ constexpr size_t kMaxMessagesPerChunk = 512;
 
 ParserPool::ParserPool(const IngestOptions& options, const model::FeatureSettings& features)
     : threads_(std::min(CountAvailableCores(), kMaxThreadCount)) {
+  ReplaceParsers(options, features);
+}
+
+void ParserPool::ReplaceParsers(const IngestOptions& options,
+                                const model::FeatureSettings& features) {
+  parsers_.clear();
   while (parsers_.size() < threads_.thread_count()) parsers_.emplace_back(options, features);
 }
 

@@ -25,6 +25,8 @@ class ParserPool {
   // `options` must outlive this object.
   ParserPool(const IngestOptions& options, const model::FeatureSettings& features);
 
+  // Messages that are parsed already keep their fields.
+  void ReplaceParsers(const IngestOptions& options, const model::FeatureSettings& features);
   // Sets the transaction of each message.
   void ParseMessages(std::span<ParsedMessage> messages);
   MessageParser& parser() { return parsers_.front(); }

@@ -1,0 +1,18 @@
+"""`neurocut ingest` while a field is added."""
+
+
+def test_a_running_process_learns_an_added_field(stream):
+    (partition,) = stream.broker.create_topic("payments", 1)
+    partition.append_values([row | {"device": "early"} for row in stream.rows.create_rows(1)])
+    ingest = stream.start_ingest()
+    stream.wait_for_applied_rows(1)
+    stream.cluster.run_client("fields", "add", "device", categorical=True)
+    ingest.wait_for_output('Learning the added field "device"')
+    partition.append_values([row | {"device": "late"} for row in stream.rows.create_rows(1)])
+    stream.wait_for_applied_rows(2)
+    stream.check_model()
+    reply = stream.cluster.get_gateway().score_rows([{"device": "early"}, {"device": "late"}])
+    assert [logit != 0 for logit in reply["logits"]] == [False, True]
+
+    stream.cluster.run_client("fields", "add", "fraud", categorical=True)
+    assert "is now also a field of the model" in ingest.wait_for_exit(1)
