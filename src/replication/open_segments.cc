@@ -5,15 +5,12 @@
 #include "base/random.h"
 
 namespace neurocut::replication {
-namespace {
 
 uint64_t HashSegments(std::span<const runtime::SegmentKey> keys) {
   uint64_t hash = 0;
   for (const auto& [writer, number] : keys) hash = MixBits(MixBits(hash + writer) + number) | 1;
   return hash;
 }
-
-}  // namespace
 
 std::vector<runtime::SegmentKey> ListOpenSegments(const wire::Heartbeat& heartbeat) {
   std::vector<runtime::SegmentKey> keys(heartbeat.open_segments_size());

@@ -14,6 +14,7 @@ namespace neurocut::replication {
 
 std::vector<runtime::SegmentKey> ListOpenSegments(const wire::Heartbeat& heartbeat);
 
+uint64_t HashSegments(std::span<const runtime::SegmentKey> keys);
 // The value of Heartbeat.stored_segments_hash. It is 0 unless `log` has all of `keys` on its disk.
 uint64_t HashSegmentsIfStored(const LogReplica& log, std::span<const runtime::SegmentKey> keys);
 

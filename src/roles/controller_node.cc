@@ -376,13 +376,15 @@ void ControllerNode::SendHeartbeatIfDue(std::span<const runtime::SegmentKey> ope
   // keep the others from trying.
   const bool is_coordinator =
       election_.is_coordinator() && peers_.IsMajorityAlive() && !election_.IsCommitOverdue();
-  const uint64_t stored_hash = replication::HashSegmentsIfStored(log_, open_segments);
+  // A large step has hundreds of segments, so they are not looked up again after each event.
+  const bool has_new_confirmation =
+      replication::HashSegments(open_segments) != heartbeat.stored_segments_hash() &&
+      replication::HashSegmentsIfStored(log_, open_segments) != 0;
   const bool has_new_segments = coordinator_ && !open_segments.empty() &&
                                 !std::ranges::equal(open_segments, heartbeat.open_segments(), {},
                                                     {}, runtime::GetSegmentKey<wire::SegmentId>);
   const bool has_news =
-      has_new_segments || (stored_hash != 0 && stored_hash != heartbeat.stored_segments_hash()) ||
-      heartbeat.is_coordinator() != is_coordinator ||
+      has_new_segments || has_new_confirmation || heartbeat.is_coordinator() != is_coordinator ||
       (coordinator_ && head != nullptr &&
        (!heartbeat.has_head() || heartbeat.head().version() != head->version())) ||
       (durable_version && durable_version->value() != heartbeat.durable_version());
@@ -410,7 +412,7 @@ void ControllerNode::SendHeartbeatIfDue(std::span<const runtime::SegmentKey> ope
   }
   if (head != nullptr) *heartbeat.mutable_head() = *head;
   if (durable_version) heartbeat.set_durable_version(durable_version->value());
-  heartbeat.set_stored_segments_hash(stored_hash);
+  heartbeat.set_stored_segments_hash(replication::HashSegmentsIfStored(log_, open_segments));
   if (coordinator_) {
     for (const runtime::SegmentKey& key : open_segments) {
       runtime::SetSegmentKey(*heartbeat.add_open_segments(), key);

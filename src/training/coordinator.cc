@@ -201,6 +201,7 @@ ReplacementMode& Coordinator::EnterReplacementMode() {
 
 void Coordinator::CheckInvariants() const {
   replicas_.CheckInvariants();
+  NEUROCUT_CHECK(step_.segments() == ListSegments(step_.batches()));
   committer_.CheckInvariants();
   attempts_.CheckInvariants();
   NEUROCUT_CHECK(committer_.FindHead() != nullptr || std::holds_alternative<StartupMode>(mode_));

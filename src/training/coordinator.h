@@ -36,9 +36,7 @@ class Coordinator {
 
   Epoch epoch() const { return epoch_; }
   const ReplicaTracker& replicas() const { return replicas_; }
-  std::vector<runtime::SegmentKey> ListOpenSegments() const {
-    return ListSegments(step_.batches());
-  }
+  std::vector<runtime::SegmentKey> ListOpenSegments() const { return step_.segments(); }
 
   // Call it before each event. Returns false if the topology has changed during an attempt or a
   // recovery, as only another coordinator can cause. This object must then be destroyed.

@@ -13,15 +13,20 @@ bool OpenStep::IsLarge() const {
 void OpenStep::TakeBatches(uint64_t max_size) {
   NEUROCUT_CHECK(empty());
   batches_ = queue_.TakeBatches(max_size);
+  segments_ = ListSegments(batches_);
   label_weights_ = model::kFullLabelWeights;
 }
 
 void OpenStep::AnswerBatches() {
   for (const LoggedBatch& batch : batches_) queue_.AnswerBatch(batch);
   batches_.clear();
+  segments_.clear();
 }
 
-void OpenStep::ReturnBatches() { queue_.ReturnBatches(std::exchange(batches_, {})); }
+void OpenStep::ReturnBatches() {
+  queue_.ReturnBatches(std::exchange(batches_, {}));
+  segments_.clear();
+}
 
 void OpenStep::Withdraw() {
   start_time_ = kDistantPast;
@@ -39,6 +44,11 @@ void OpenStep::RenewSegments(Version next_version) {
     Withdraw();  // A renewal has failed, so the gateway must write the batch again.
   }
   renewer_.RenewSegments(batches_, next_version);
+}
+
+void OpenStep::HandleSegmentStored(NodeId controller, const wire::SegmentId& id) {
+  renewer_.HandleStored(controller, id, batches_);
+  segments_ = ListSegments(batches_);
 }
 
 }  // namespace neurocut::training

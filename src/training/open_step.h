@@ -22,6 +22,8 @@ class OpenStep {
   // Valid until the step is empty again.
   std::span<LoggedBatch> batches() { return batches_; }
   std::span<const LoggedBatch> batches() const { return batches_; }
+  // ListSegments(batches()), which a controller needs after every event.
+  const std::vector<runtime::SegmentKey>& segments() const { return segments_; }
   // Of the last step, also an empty one. kDistantPast if that was withdrawn.
   TimePoint start_time() const { return start_time_; }
   void set_start_time(TimePoint time) { start_time_ = time; }
@@ -44,9 +46,7 @@ class OpenStep {
 
   // Called before the empty step of `next_version`. Withdraws the step if a segment expires there.
   void RenewSegments(Version next_version);
-  void HandleSegmentStored(NodeId controller, const wire::SegmentId& id) {
-    renewer_.HandleStored(controller, id, batches_);
-  }
+  void HandleSegmentStored(NodeId controller, const wire::SegmentId& id);
   TimePoint AdvanceRenewals() { return renewer_.Advance(batches_); }
 
  private:
@@ -54,6 +54,7 @@ class OpenStep {
   AttemptRunner& attempts_;
   SegmentRenewer renewer_;
   std::vector<LoggedBatch> batches_;
+  std::vector<runtime::SegmentKey> segments_;
   model::LabelWeights label_weights_ = model::kFullLabelWeights;
   TimePoint start_time_ = kDistantPast;
 };
