@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/error_name.h"
@@ -149,7 +150,6 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   batch.mutable_weights()->Assign(request.weights.begin(), request.weights.end());
   *entry.submission.mutable_batch() = storage::CopyWithoutRows(batch);
   unwritten_request_ids_.push_back(request_id);
-  next_scan_time_ = std::min(next_scan_time_, entry.deadline);
 }
 
 Version BatchForwarder::GetKnownVersion() const {
@@ -197,6 +197,7 @@ TimePoint BatchForwarder::WriteSegments() {
       Request& request = *requests[index];
       NEUROCUT_CHECK(request.phase == Phase::kUnwritten);
       request.phase = Phase::kWriting;
+      writing_request_ids_.insert(request.submission.request_id());
       *request.submission.mutable_segment() = id;
       request.submission.set_position(index - begin);
       request.submission.set_last_version(last_version);
@@ -208,24 +209,27 @@ TimePoint BatchForwarder::WriteSegments() {
 
 void BatchForwarder::HandleSegmentStored(NodeId controller, const wire::SegmentId& id) {
   if (!segments_.HandleStored(controller, id)) return;
-  for (auto& [request_id, request] : requests_) {
-    if (request.phase == Phase::kWriting && request.submission.segment().number() == id.number()) {
-      request.phase = Phase::kDurable;
-      ScheduleSubmission(request, environment_.GetTime());
-    }
-  }
+  std::erase_if(writing_request_ids_, [&](uint64_t request_id) {
+    Request& request = requests_.at(request_id);
+    if (request.submission.segment().number() != id.number()) return false;
+    request.phase = Phase::kDurable;
+    ScheduleSubmission(request, environment_.GetTime());
+    return true;
+  });
 }
 
 void BatchForwarder::Rewrite(Request& request) {
   if (request.phase == Phase::kWriting) segments_.CancelWrite(request.submission.segment());
   request.phase = Phase::kUnwritten;
-  request.submit_time = kDistantFuture;
+  writing_request_ids_.erase(request.submission.request_id());
+  ScheduleSubmission(request, kDistantFuture);
   unwritten_request_ids_.push_back(request.submission.request_id());
 }
 
 void BatchForwarder::ScheduleSubmission(Request& request, TimePoint time) {
-  request.submit_time = time;
-  next_scan_time_ = std::min(next_scan_time_, time);
+  const uint64_t request_id = request.submission.request_id();
+  submit_times_.erase({std::exchange(request.submit_time, time), request_id});
+  if (time != kDistantFuture) submit_times_.emplace(time, request_id);
 }
 
 void BatchForwarder::ResubmitAll() {
@@ -234,24 +238,36 @@ void BatchForwarder::ResubmitAll() {
   }
 }
 
-void BatchForwarder::SubmitBatches() {
+void BatchForwarder::ExpireRequests() {
   const TimePoint now = environment_.GetTime();
-  next_scan_time_ = kDistantFuture;
+  const size_t request_count = requests_.size();
   while (!requests_.empty() && requests_.begin()->second.deadline <= now) {
     Answer(requests_.begin(), MakeUnknownOutcome("no step committed within the timeout"));
   }
+  if (requests_.size() == request_count) return;
   std::erase_if(unwritten_request_ids_, [this](uint64_t id) { return !requests_.contains(id); });
+}
+
+void BatchForwarder::SubmitBatches() {
+  if (submit_times_.empty()) return;
+  const TimePoint now = environment_.GetTime();
+  std::vector<uint64_t> due_ids;
+  for (const auto& [time, request_id] : submit_times_) {
+    if (time > now) break;
+    due_ids.push_back(request_id);
+  }
+  std::ranges::sort(due_ids);  // A producer's batches are submitted in the order of their arrival.
   wire::Envelope message;
-  for (auto& [id, request] : requests_) {
-    if (request.submit_time <= now && request.phase == Phase::kWriting) {
+  for (const uint64_t request_id : due_ids) {
+    Request& request = requests_.at(request_id);
+    if (request.phase == Phase::kWriting) {
       Rewrite(request);  // The controllers drop a segment that has expired on its way.
-    } else if (request.submit_time <= now) {
-      NEUROCUT_CHECK(request.phase == Phase::kDurable);
-      *message.mutable_submissions()->add_submissions() = request.submission;
-      ++request.open_submission_count;
-      request.submit_time = now + environment_.tuning().steps.resubmission_delay;
+      continue;
     }
-    next_scan_time_ = std::min({next_scan_time_, request.submit_time, request.deadline});
+    NEUROCUT_CHECK(request.phase == Phase::kDurable);
+    *message.mutable_submissions()->add_submissions() = request.submission;
+    ++request.open_submission_count;
+    ScheduleSubmission(request, now + environment_.tuning().steps.resubmission_delay);
   }
   if (!message.has_submissions()) return;
   *message.mutable_submissions()->mutable_seen_record() = versions_.seen_record_id();
@@ -259,9 +275,12 @@ void BatchForwarder::SubmitBatches() {
 }
 
 TimePoint BatchForwarder::Advance() {
-  if (environment_.GetTime() >= next_scan_time_) SubmitBatches();
+  ExpireRequests();
+  SubmitBatches();
   const TimePoint write_time = WriteSegments();
-  return std::min({write_time, segments_.Advance(), next_scan_time_});
+  return std::min({write_time, segments_.Advance(),
+                   submit_times_.empty() ? kDistantFuture : submit_times_.begin()->first,
+                   requests_.empty() ? kDistantFuture : requests_.begin()->second.deadline});
 }
 
 void BatchForwarder::HandleOutcomes(const wire::Outcomes& outcomes) {
@@ -319,6 +338,8 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
 }
 
 void BatchForwarder::Answer(RequestMap::iterator request, StatusOr<runtime::TrainReply> reply) {
+  ScheduleSubmission(request->second, kDistantFuture);
+  writing_request_ids_.erase(request->first);
   auto node = requests_.extract(request);
   // Any other batch of that segment is then written again.
   if (node.mapped().phase == Phase::kWriting) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "replication/coordinator_locator.h"
@@ -67,6 +68,7 @@ class BatchForwarder {
   Version GetKnownVersion() const;
   bool AreCommitsStalled();
   TimePoint WriteSegments();
+  void ExpireRequests();
   void SubmitBatches();
   void Rewrite(Request& request);
   void HandleOutcome(const wire::Outcome& outcome);
@@ -86,7 +88,10 @@ class BatchForwarder {
   // until `limit_end_time_`. Its other batches are refused before they are written to the log.
   absl::flat_hash_map<std::string, size_t> request_limits_;
   TimePoint limit_end_time_;
-  TimePoint next_scan_time_ = kDistantFuture;
+  // Each submit_time other than kDistantFuture, with its request's id. Scanning all requests for
+  // each segment took a twelfth of a busy gateway's event loop (journal/one-machine-limits.md).
+  std::set<std::pair<TimePoint, uint64_t>> submit_times_;
+  std::set<uint64_t> writing_request_ids_;  // Those in Phase::kWriting.
   std::vector<uint64_t> unwritten_request_ids_;
   TimePoint write_time_ = kDistantPast;  // Of the last segment.
   Version outcome_version_;              // The newest that the coordinator has named.
