@@ -28,6 +28,14 @@ seven wake-ups of workers and one of the node's thread, and its reply had seven 
 Now a range must have about a slice of work, which is estimated from the request's bytes and the stage's recent work for each byte. The node's thread finishes a live
 request of one range itself, and wakes no worker for it. A fixed estimate from the partition's mean fan-out was rejected, because a dense layer exceeds it many times.
 
+70 real servers of eight threads, with 2 million neurons, took 1,000 scores a second for 8 s. They shared four cores with other work, so their latencies mean nothing: the p50 was lower in two pairs and higher in one.
+The builds alternated, and the later one also has a few unrelated changes. The two parts were not measured separately.
+
+| All servers | Before | After |
+|---|---|---|
+| CPU s | 13.7, 12.8, 14.1 | 10.8, 10.1, 9.2 |
+| Thousand voluntary context switches | 130, 111, 135 | 77, 64, 63 |
+
 ## The log outgrew its disk before the first trim
 
 The log is trimmed only up to a checkpoint that a scrub has covered. A paced scan of such a partition has 70,000 slices 15 ms apart, so 18 minutes, and the log must hold

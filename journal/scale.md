@@ -79,3 +79,9 @@ More partitions also shrink the deltas, but cost each gateway a quarter more mes
 
 Every controller runs the view policy about once a second, and it tested every pair of servers twice: 1.3 million tests on the thread that answers version reads. It now tests only the ends of broken links.
 The busiest controller had 7,000 messages a second, most of them version reads, which grow with the gateways. 940 real processes did not fit the memory that we had for this check.
+
+**Open segments.** A profile of that simulation, at 240,000 rows a second, showed real work that its cost model does not charge: after every event each controller looked up all segments of the open step, and the coordinator
+also sorted the step's batches. The lookups took 10.5 CPU s on the five controllers in about four simulated seconds. The list is now kept, and looked up only until a heartbeat has confirmed it, and for each heartbeat. That takes 0.5 s,
+in one run each, with identical simulated results. A real event loop handles several messages in an iteration, and so had less to gain.
+
+Left alone: a gateway still links to every server, and needs about 30 s to warm up 940 links. A link scan dials 16 further peers for each node with a broken link, which could feed itself where new paths take seconds to open; we have not seen that.
