@@ -11,6 +11,9 @@ namespace {
 constexpr int64_t kTicksBeforePing = 2;
 // Limits the handshakes of a link scan, which would otherwise stall a server of a large cluster.
 constexpr uint32_t kScannedLinksPerTick = 16;
+// If this node's own network is congested, every server seems silent. Repeated pings must not keep
+// it congested (journal/slow-hosts-in-steps.md).
+constexpr Duration kPingIntervalPerServer = 1ms;
 
 }  // namespace
 
@@ -81,13 +84,15 @@ TimePoint FailureDetector::Await(NodeId peer, Duration ping_delay) {
     if (now < *entry.await_time + ping_delay) return *entry.await_time + ping_delay;
     entry.first_ping_time = now;
   }
+  if (now < entry.next_check_time) return entry.next_check_time;
+  entry.next_check_time = now + tuning().pause_timeout / 2;
   if (now >= entry.next_ping_time) {
-    entry.next_ping_time = now + tuning().pause_timeout / 2;
+    entry.next_ping_time = now + topology().server_count() * kPingIntervalPerServer;
     wire::Envelope message;
     message.mutable_ping();
     base_.Send(peer, message);
   }
-  return entry.next_ping_time;
+  return entry.next_check_time;
 }
 
 Duration FailureDetector::GetWaitDuration(NodeId peer) const {

@@ -81,6 +81,7 @@ class FailureDetector final : public runtime::Environment {
     int64_t reply_tick = -1;
     std::optional<TimePoint> await_time;
     std::optional<TimePoint> first_ping_time;
+    TimePoint next_check_time = kDistantPast;
     TimePoint next_ping_time = kDistantPast;
   };
   struct DiskQueue {

@@ -48,6 +48,14 @@ std::string ReplicaWeights::EncodeWeights(const runtime::ServerSet& trainers) co
   return weights;
 }
 
+double ReplicaWeights::GetMedianCost(std::span<const NodeId> servers) const {
+  std::vector<double> costs;
+  for (const NodeId server : servers) costs.push_back(costs_[server]);
+  const auto median = costs.begin() + (std::ssize(costs) - 1) / 2;
+  std::ranges::nth_element(costs, median);
+  return *median;
+}
+
 std::optional<NodeId> AssignReplica(std::span<const NodeId> replicas, std::string_view weights,
                                     double position) {
   int total_weight = 0;

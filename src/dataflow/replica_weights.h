@@ -8,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,6 +42,10 @@ class ReplicaWeights {
   void ObserveStep(const std::map<NodeId, LatencySum>& latencies);
   // One byte for each server. It is 0 outside `trainers`.
   std::string EncodeWeights(const runtime::ServerSet& trainers) const;
+  // The inverse of a server's weight, and 1 before its first step.
+  double GetCost(NodeId server) const { return costs_[server]; }
+  // The lower one of two. `servers` must not be empty.
+  double GetMedianCost(std::span<const NodeId> servers) const;
 
  private:
   const runtime::Topology& topology_;

@@ -274,10 +274,15 @@ void AttemptParticipant::HandlePrepared(NodeId sender, const wire::Prepared& pre
   RecordMessage(wire::Wait::PREPARED, sender);
   attempt->report.mutable_prepared()->MergeFrom(prepared);
   const TimePoint now = environment_.GetTime();
-  const bool is_complete = std::ranges::all_of(
-      attempt->members, [&](NodeId member) { return attempt->reporters.Contains(member); });
-  attempt->report_deadline =
-      is_complete ? now : std::min(attempt->report_deadline, now + GetReportDelay());
+  const auto has_reported = [&](NodeId member) { return attempt->reporters.Contains(member); };
+  const bool is_complete = std::ranges::all_of(attempt->members, has_reported);
+  // The commit need not wait for the others, among which are the slowest servers.
+  const bool is_last_contributor = attempt->contributors().size() >= kCommitQuorumSize &&
+                                   std::ranges::count(attempt->contributors(), sender) != 0 &&
+                                   std::ranges::all_of(attempt->contributors(), has_reported);
+  attempt->report_deadline = is_complete || is_last_contributor
+                                 ? now
+                                 : std::min(attempt->report_deadline, now + GetReportDelay());
   SendReportIfDue();
   if (is_complete && attempt->phase == Phase::kCollectingReports) EnterPhase(Phase::kDone);
 }

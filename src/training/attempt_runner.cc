@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "training/commit_quorum.h"
+#include "training/large_cluster.h"
+#include "training/router_selection.h"
 
 namespace neurocut::training {
 namespace {
@@ -54,7 +56,10 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
                                     tuning.max_retained_passes_per_trainer *
                                     tuning.max_training_pass_size;
   plan.server_weights = weights_.EncodeWeights(trainers);
-  plan.timeout_scale = timeout_scale_;
+  const bool is_large_cluster = IsLargeCluster(parts_.environment.topology());
+  plan.timeout_scale = is_large_cluster && plan.retains_executions
+                           ? std::max(timeout_scale_, kLargeClusterTimeoutScale)
+                           : timeout_scale_;
   plan.last_commit_time = parts_.committer.last_commit_time();
   plan.broken_link_times = broken_link_times_;
   plan.has_backlog = !plan.is_replay && parts_.batches.has_waiting_batches() &&
@@ -63,6 +68,10 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
   std::erase_if(plan.routers, [&](NodeId router) {
     return !trainers.Contains(router) || parts_.environment.IsUnresponsive(router);
   });
+  if (is_large_cluster) {
+    plan.routers = SelectRouters(parts_.environment.topology(), parts_.environment.tuning(),
+                                 weights_, std::move(plan.routers), SumSizes(plan.batches));
+  }
   if (plan.routers.empty()) plan.routers = plan.view.ListServers();
   for (const NodeId router : plan.routers) {
     plan.router_positions.push_back(parts_.roles.GetPosition(router));

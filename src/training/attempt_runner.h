@@ -31,14 +31,14 @@ class AttemptRunner {
   explicit AttemptRunner(Parts parts)
       : parts_(parts),
         weights_(parts.environment.topology()),
-        trainer_selector_(parts.environment, parts.roles, delays_),
+        trainer_selector_(parts.environment, parts.roles, delays_, weights_),
         late_servers_(parts.environment, delays_) {}
 
   bool has_attempt() const { return attempt_.has_value(); }
   // Requires has_attempt().
   const AttemptDriver& attempt() const { return attempt_.value(); }
   const StepDelays& delays() const { return delays_; }
-  // See AttemptPlan.
+  // It follows failed attempts. AttemptPlan::timeout_scale may be higher.
   uint32_t timeout_scale() const { return timeout_scale_; }
   // Whether a server of the view must free old values before another step starts.
   bool IsHistoryFull() const;

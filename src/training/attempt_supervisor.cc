@@ -1,5 +1,7 @@
 #include "training/attempt_supervisor.h"
 
+#include <algorithm>
+
 namespace neurocut::training {
 
 TimePoint AttemptSupervisor::Advance() {
@@ -12,6 +14,10 @@ TimePoint AttemptSupervisor::Advance() {
   const TimePoint now = parts_.environment.GetTime();
   const Duration progress_timeout = parts_.environment.tuning().steps.progress_timeout *
                                     (is_replay ? attempts.timeout_scale() : 1);
+  // A broken link must be found first, since a smaller step would need it too.
+  const Duration attempt_timeout =
+      std::max(attempts.timeout_scale() * parts_.sizer.GetAttemptTimeout(),
+               2 * attempt.plan().timeout_scale * parts_.environment.tuning().link_timeout);
   // Smaller steps would repeat its finished passes.
   const bool is_finishing =
       attempt.has_cut() && now - attempt.progress_time() < parts_.environment.tuning().link_timeout;
@@ -24,9 +30,7 @@ TimePoint AttemptSupervisor::Advance() {
   } else if (now - attempt.progress_time() >= progress_timeout) {
     HandleFailedAttempt({.reason = "no pass or group completed within the timeout"});
   } else if (!is_replay && !is_finishing && !attempt.plan().batches.empty() &&
-             !parts_.step.IsLarge() &&
-             now - attempt.start_time() >=
-                 attempts.timeout_scale() * parts_.sizer.GetAttemptTimeout()) {
+             !parts_.step.IsLarge() && now - attempt.start_time() >= attempt_timeout) {
     SplitStep("is too slow");
   } else {
     return deadline;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "training/large_cluster.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -52,10 +54,14 @@ void LateServerDetector::ProbeServers(std::span<const NodeId> servers, TimePoint
 void LateServerDetector::CheckProbes(const runtime::ServerSet& view) {
   const TimePoint now = environment_.GetTime();
   const Duration pause_timeout = environment_.tuning().pause_timeout;
-  // A server must be late well before its silence removes it from the view.
-  const Duration timeout = std::min(
-      pause_timeout / 2, std::max(kMinLateTimeout, round_trip_.value().value_or(pause_timeout) *
-                                                       kRoundTripsPerLateTimeout));
+  // A server must be late well before its silence removes it from the view. In a large cluster that
+  // takes longer, and so does a repeated pass.
+  const Duration timeout =
+      IsLargeCluster(environment_.topology())
+          ? pause_timeout
+          : std::min(pause_timeout / 2,
+                     std::max(kMinLateTimeout, round_trip_.value().value_or(pause_timeout) *
+                                                   kRoundTripsPerLateTimeout));
   // After a stall of this process, the replies may still be unread.
   const bool has_stalled = now - std::exchange(check_time_, now) > kCheckInterval + timeout / 2;
   std::erase_if(silence_start_times_, [&](const auto& entry) {
@@ -63,10 +69,12 @@ void LateServerDetector::CheckProbes(const runtime::ServerSet& view) {
     late_servers_.Erase(entry.first);
     return true;
   });
+  const Duration resend_interval =
+      std::max(pause_timeout / 2, GetProbeInterval(silence_start_times_.size()));
   for (const auto& [server, start_time] : silence_start_times_) {
     if (!has_stalled && now - start_time >= timeout) late_servers_.Insert(server);
     // A probe or its reply may be lost.
-    if (now >= probe_times_[server] + pause_timeout / 2) SendProbe(server);
+    if (now >= probe_times_[server] + resend_interval) SendProbe(server);
   }
 }
 

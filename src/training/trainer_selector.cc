@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "training/large_cluster.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -18,13 +20,25 @@ constexpr Duration kMinProbeInterval = 40ms;
 // Keeps the probes of a large cluster at 500 a second.
 constexpr Duration kProbeIntervalPerServer = 2ms;
 
+// A multiple of the group's median cost. A trainer above it does half of a share, but prepares each
+// step as slowly as with a whole one.
+constexpr double kLowWeightCostRatio = 1.7;
+// The weight of a host that has recovered rises above that limit within this many steps.
+constexpr uint32_t kMaxLowWeightCount = 6;
+// With three trainers in a group, the others' longer passes took back the shorter preparation.
+constexpr size_t kMinLowWeightGroupSize = 5;
+// Hosts stay slow for minutes.
+constexpr Duration kLowWeightSuspensionDuration = 40s;
+
 }  // namespace
 
 TrainerSelector::TrainerSelector(runtime::Environment& environment,
-                                 const dataflow::RoleAssignment& roles, StepDelays& delays)
+                                 const dataflow::RoleAssignment& roles, StepDelays& delays,
+                                 const dataflow::ReplicaWeights& weights)
     : environment_(environment),
       roles_(roles),
       delays_(delays),
+      weights_(weights),
       probe_id_(environment.GetTime().time_since_epoch().count()),
       group_busy_durations_(environment.topology().partition_count) {}
 
@@ -59,6 +73,10 @@ void TrainerSelector::UpdateGroup(PartitionId partition, const std::vector<NodeI
   int64_t selected_count = std::ssize(selected);
   for (const auto& [tail_delay, server] : suspended) {
     if (is_slow(tail_delay, kResumptionFactor, selected_count)) break;
+    if (environment_.GetTime() < min_resumption_times_[server] &&
+        2 * selected_count >= std::ssize(trainers)) {
+      continue;
+    }
     suspended_servers_.Erase(server);
     ++selected_count;
   }
@@ -66,6 +84,31 @@ void TrainerSelector::UpdateGroup(PartitionId partition, const std::vector<NodeI
       is_slow(selected.back().first, kSuspensionFactor, selected_count - 1)) {
     suspended_servers_.Insert(selected.back().second);
   }
+}
+
+void TrainerSelector::SuspendLowWeightTrainer(const std::vector<NodeId>& trainers) {
+  if (trainers.size() < kMinLowWeightGroupSize) return;
+  const auto is_suspended = [this](NodeId server) { return suspended_servers_.Contains(server); };
+  const double max_cost = kLowWeightCostRatio * weights_.GetMedianCost(trainers);
+  std::vector<NodeId> candidates;
+  for (size_t index = 0; index < trainers.size(); ++index) {
+    const NodeId server = trainers[index];
+    uint32_t& count = low_weight_counts_[server];
+    count = !is_suspended(server) && weights_.GetCost(server) > max_cost ? count + 1 : 0;
+    // Each router has links to three adjacent trainers, and would have to open another one.
+    const bool has_suspended_neighbor =
+        (index > 0 && is_suspended(trainers[index - 1])) ||
+        (index + 1 < trainers.size() && is_suspended(trainers[index + 1]));
+    if (count > kMaxLowWeightCount && !has_suspended_neighbor) candidates.push_back(server);
+  }
+  if (candidates.empty() ||
+      3 * (std::ranges::count_if(trainers, is_suspended) + 1) > std::ssize(trainers)) {
+    return;
+  }
+  const NodeId server =
+      std::ranges::max(candidates, {}, [this](NodeId node) { return weights_.GetCost(node); });
+  suspended_servers_.Insert(server);
+  min_resumption_times_[server] = environment_.GetTime() + kLowWeightSuspensionDuration;
 }
 
 runtime::ServerSet TrainerSelector::SelectTrainers(const runtime::ServerSet& candidates) {
@@ -79,11 +122,12 @@ runtime::ServerSet TrainerSelector::SelectTrainers(const runtime::ServerSet& can
     std::vector<NodeId> trainers = candidates.ListGroupMembers(topology, partition);
     std::erase_if(trainers, [this](NodeId server) { return !roles_.IsTrainer(server); });
     UpdateGroup(partition, trainers, may_suspend);
+    if (IsLargeCluster(topology)) SuspendLowWeightTrainer(trainers);
     for (const NodeId server : trainers) {
-      if (suspended_servers_.Contains(server)) {
-        probed_servers_.push_back(server);
-      } else {
+      if (!suspended_servers_.Contains(server)) {
         selection.Insert(server);
+      } else if (environment_.GetTime() >= min_resumption_times_[server]) {
+        probed_servers_.push_back(server);
       }
     }
   }

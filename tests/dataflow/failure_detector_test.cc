@@ -63,6 +63,17 @@ TEST_F(FailureDetectorTest, StatusOfAnAwaitedServerAnswersNoPing) {
   EXPECT_EQ(base_.TakeMessages().size(), 2);
 }
 
+TEST(LargeClusterFailureDetectorTest, RepeatsFewerPingsButChecksAsOften) {
+  FakeEnvironment base({.groups = {40, 10}}, NodeId(0));
+  FailureDetector detector(base);
+  for (const TimePoint end_time = base.GetTime() + 1s; base.GetTime() < end_time;) {
+    const Duration delay = detector.Await(NodeId(1), 0ms) - base.GetTime();
+    ASSERT_EQ(delay, base.tuning().pause_timeout / 2);
+    base.AdvanceTime(delay);
+  }
+  EXPECT_EQ(base.TakeMessages().size(), 3);
+}
+
 TEST_F(FailureDetectorTest, OwnPauseCausesNoReport) {
   detector_.Send(peer_, {});
   detector_.RunJob(runtime::JobQueue::kDiskWrite, [] {}, [] {});

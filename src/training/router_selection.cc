@@ -1,0 +1,50 @@
+#include "training/router_selection.h"
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+
+#include "runtime/server_set.h"
+
+namespace neurocut::training {
+namespace {
+
+// A multiple of the candidates' median cost.
+constexpr double kMaxFastCostRatio = 1.4;
+
+// By partition: its last layer.
+std::vector<size_t> ListLastLayers(const model::LayerAssignment& assignment,
+                                   uint32_t partition_count) {
+  std::vector<size_t> layers(partition_count);
+  for (size_t layer = 0; layer < assignment.layer_partitions.size(); ++layer) {
+    for (const PartitionId partition : assignment.layer_partitions[layer]) {
+      layers[partition.value()] = layer;
+    }
+  }
+  return layers;
+}
+
+}  // namespace
+
+std::vector<NodeId> SelectRouters(const runtime::Topology& topology, const runtime::Tuning& tuning,
+                                  const dataflow::ReplicaWeights& weights,
+                                  std::vector<NodeId> candidates, uint64_t step_size) {
+  const size_t count = std::max<uint64_t>((candidates.size() + 1) / 2,
+                                          step_size / tuning.steps.max_training_pass_size + 1);
+  if (count >= candidates.size()) return candidates;
+  const double max_fast_cost = kMaxFastCostRatio * weights.GetMedianCost(candidates);
+  const std::vector<size_t> last_layers =
+      ListLastLayers(topology.assignment, topology.partition_count);
+  std::vector<NodeId> ranking = candidates;
+  std::ranges::stable_sort(ranking, {}, [&](NodeId server) {
+    const double cost = weights.GetCost(server);
+    return std::tuple(std::max(cost, max_fast_cost),
+                      last_layers[topology.GetPartition(server).value()], cost);
+  });
+  runtime::ServerSet selection;
+  for (const NodeId server : ranking | std::views::take(count)) selection.Insert(server);
+  std::erase_if(candidates, [&](NodeId server) { return !selection.Contains(server); });
+  return candidates;
+}
+
+}  // namespace neurocut::training
