@@ -353,7 +353,9 @@ runtime::ServerSet ReplicaTracker::GetScoringView() const {
 
 void ReplicaTracker::ChooseJoiners() {
   for (const NodeId server : environment_.topology().servers()) {
-    if (IsAdmissible(server) && servers_[server].status.sync().is_following()) {
+    // A returned server holds the base. Without it, the result may have a single replica.
+    if (IsAdmissible(server) &&
+        (servers_[server].status.sync().is_following() || returned_servers_.Contains(server))) {
       joiners_.Insert(server);
     }
   }
