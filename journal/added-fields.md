@@ -48,3 +48,16 @@ The cost: a known id that differs only in an added field is skipped, and not ref
 - Files match columns in any letter case. Adding `Amount` beside `amount` would have taken the old field's column, so it is refused.
 - `verify` generates the benchmark's rows again from the model file, so `bench` generates only the initial fields.
 - A field with the label's name would have made every message of a running `ingest` a dead letter. That process now exits.
+
+## Measurement
+
+The Fraud Detection Handbook, with a model drafted and trained on 200,000 rows without the terminal. The scores are those of rows 400,000 to 450,000; one run each.
+
+| | Mean score | AUC | Average precision |
+|---|---|---|---|
+| Before | 0.00717 | 0.662 | 0.26 |
+| Just after `fields add`, which took 0.12 s, with the terminal in each row | 0.00718 | 0.661 | 0.26 |
+| After 200,000 more rows | 0.00938 | 0.909 | 0.63 |
+| The same without the addition | 0.00893 | 0.740 | 0.33 |
+
+The second file repeated 50,000 learned rows, and `train` skipped exactly those.
