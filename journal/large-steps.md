@@ -84,6 +84,8 @@ The last row is as good as the chosen one, which means that hedges gain a large 
 
 ## What remains
 
+[slow-hosts-in-steps.md](slow-hosts-in-steps.md) later measured these on machines.
+
 - **Lending scorers to the busiest groups,** or to all while few scores arrive. Accidental lending [raised](bug-hedges-dial-at-once.md) a very slow group's rate by 30% to 100%. It needs links that are opened well before their use.
 - **Starting passes on the prepared state** would hide the commit, 4% of a step on machines.
 - **Bytes.** A row costs about 12 kB, and the tunnel takes as much CPU time for them as the process takes for everything.

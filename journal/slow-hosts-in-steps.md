@@ -89,3 +89,29 @@ The closed loop of [large-steps.md](large-steps.md#calibration) with `--noise no
 | Half of the servers lose power, two runs: acknowledgement p99, s | 6.5, 3.0 | 3.9, **6.4** |
 
 In the slow runs of that last row, a group's few survivors got all of its passes while they also served its returning members.
+
+## Roofline
+
+For 400 one-core servers and a step of 74,000 rows, from the steps above in which only the first stage routed:
+
+| Bound | ms a step | Rows a second | Counted as |
+|---|---|---|---|
+| The hardware | 41 | 1,800,000 | [22 messages in series, a commit, and 75 us a row on 400 cores](where-the-time-goes.md#how-the-limits-were-counted) |
+| This code and tunnel, on 400 evenly busy cores | 235 | 315,000 | The 690 + 580 us of CPU time that a row took at 1x. Larger steps take less |
+| The same on the 270 trainers | 350 | 210,000 | |
+| Without any slow reply or member, as an estimate | about 350 | 210,000 | A stage's mean forward work (80 to 105 ms for each trainer), the median latencies of the other hops (60), rows and report (30), and the median group's preparation and the commit (125), plus backward work |
+| Measured | 787 | 93,000 | 516 ms of passes, 250 of preparation and 21 to commit |
+
+So 160,000 rows a second need hosts as good as [the second run's](steps-on-400-machines.md#second-run), and **240,000 are beyond 270 trainers at this cost**. In the way are:
+
+1. **The slowest of 22, 13 and 5 replies.** A pass's hops take 2.3 times as long at their last replies as at their median ones. 70% of the waits for one server are for hosts with over 10% of steal time.
+   One forward request in a hundred is in transit for over 70 to 120 ms, against a median of 12.
+2. **The slowest contributor's preparation.** Half of the members had their deltas 31 ms after `Prepare`, but half of the groups reported after 104 ms, and the last after 271. Every contributor must prepare,
+   because that is how a memory error in its gradients is found. This also made lending the scorers useless.
+3. **Memory and the tunnel.** A request takes two to three times as long there as in `engine_benchmark`, and the tunnel adds five sixths to the process's CPU time.
+4. **Weights that routers cannot follow.** They differ by up to a factor of nine, but a router has links to three trainers of a group. In one step, weights of 192 and 30 got 23 and 12 passes.
+
+Not built: a cut at a deadline, which would save at most the 110 ms from the 90% to the last pass; and reading the next step's rows early
+or starting on the prepared state, which would save 18 and 21 ms.
+
+Left as it is: if no other member of a silent server's group answers the coordinator, each router that reports that server is removed in turn. That probably removed 29 in two seconds once. The longer timeouts make it rarer.
