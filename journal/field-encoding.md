@@ -152,7 +152,7 @@ Each version used its own `draft` here. A range spans repeated runs of `e6a0ecc`
 | The audited sales, shuffled | 0.0962 | 0.0891 | 0.1244 | 0.1197 |
 | The handbook's 1,754,155 payments: customer, terminal and amount, by time | 0.0130 to 0.0132 | 0.0137 | 0.0120 | 0.0122 |
 
-The feed limit causes the handbook's rise: with `feed_burst_rows` 0 or 16 instead of the drafted 8, the losses are 0.0129 and 0.0119. A higher limit also admits more of a feed of chargebacks.
-It does not cause the rise with steps of 4,000 rows, where the loss of all rows is 0.2595 without it.
+We first blamed the feed limit for the handbook's rise, but it is [within the variation between seeds](guards.md#the-handbooks-loss).
+The limit does not cause the rise with steps of 4,000 rows, where the loss of all rows is 0.2595 without it.
 
 The 12 public tables have not been run with the feed limit. Before it, [on another shuffle](model-draft.md#accuracy-after-these-changes), today's `draft` lowered churn's loss by 7% and raised no other by over 1%.

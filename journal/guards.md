@@ -188,6 +188,48 @@ so a bucket of 8 admitted some 40 of them at once. That capacity is now in usual
 The same test found that 20 consecutive frauds of a mixed stream were refused in batches of 10, and that `train` dropped most of the weight of a review file with 50% frauds.
 A refusal now needs over 20 rows in one batch, and `train` refuses such a file before it sends a row.
 
+### The handbook's loss
+
+One run on all 1,754,155 handbook rows had a second-half log loss of 0.0137, against 0.0130 to 0.0132 in `e6a0ecc`, and 0.0129 with `feed_burst_rows = 16`. So the limit seemed to cost 5%.
+`bench/accuracy/measure_feed_limit.py` now measures the loss and the feeds together. Its first run did not show the rise: it had a letter before each id, and gave 0.0126 with the limit and 0.0136 without.
+
+The limit had taken the weight of 27 rows, in 9 steps: seven early ones without a fraud, and two with many. Any such change sends the model on another path, as another seed does.
+The runs of `e6a0ecc` used real clusters, and the others the reference, which gave the cluster's losses in the nine runs that had both.
+
+| Second-half log loss | Seeds | Mean | Standard deviation | Range |
+|---|---|---|---|---|
+| `e6a0ecc`, with its own draft | 20 | 0.01359 | 0.0006 | 0.0128 to 0.0153 |
+| The drafted limit | 30 | 0.01355 | 0.0005 | 0.0126 to 0.0148 |
+| No limit | 30 | 0.01333 | 0.0004 | 0.0125 to 0.0144 |
+
+With both spellings of the ids, the limit was worse in 31 of 60 pairs, and by 0.7% on average, with a standard error of 0.6%. With the original ids alone it was 1.6% and 0.8%.
+A burst of 16 gave the losses of no limit in all 24 pairs. **One run of this table cannot show a change of under about 10%**, which also holds for the single figures above.
+
+The default stays 8, because 16 costs more than it gains. Each figure is one run, and the worst of ten states during the feed:
+
+| After 200,000 handbook rows, or 20,000 of the test's | Burst 8 | 16 | No limit |
+|---|---|---|---|
+| Handbook: false declines among 10,000 rows after 90 + 10, from 1 or 2 | 8 | 20 | 5,596 |
+| After 5 + 2 | 10 | 52 | 781 |
+| After 40 + 360 | 41 | 33 | 86 |
+| Test: false declines after 5 + 2, from 0 | 1 | 13 | |
+| Test: the factor of the mean score after good rows alone | 0.74 | 0.54 | |
+
+### A higher share of the usual errors
+
+This was another attempt at a stream that lacks most of its chargebacks. The second bucket demands half of the usual errors, and admits the good rows of 16 frauds. Both were tightened:
+
+| Share, and the frauds of its capacity | 0.5, 16 (kept) | 0.9, 16 | 0.9, 8 | 1, 4 |
+|---|---|---|---|---|
+| Test: the factor of the mean score with a third of the frauds, at its lowest | 0.48 | 0.71 | 0.75 | 0.83 |
+| With a tenth | 0.63 | 0.81 | 0.82 | 0.95 |
+| Rows discounted in ordinary streams: the test's, the sales and generated 20 | 0, 0, 0 | | 33, 13, 138 | 156, 59, 4,363 |
+| Second-half log loss of the sales, and of generated 20 | 0.0891, 0.2393 | | 0.0891, 0.2394 | 0.0896, 0.2399 |
+
+The last two pass `test_stream_that_lacks_most_chargebacks_does_not_lower_the_scores`, and hardly cost accuracy. They were still rejected. They slow the fall and do not end it, and would
+equally keep the scores too high after a real fall, whose labels are the same. They also discount ordinary streams, so `train`'s note and `FeedLimitReached` would no longer mean a bad feed,
+and the test that an ordinary history keeps all of its weight failed.
+
 ## Where the run is kept
 
 | Option | Result |
