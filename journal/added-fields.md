@@ -22,7 +22,7 @@ So a parse that finds an unknown field keeps its body, waits for a linearizable 
 Without a majority it gets 503. This made following the records unnecessary. A valid request pays one atomic load.
 The field comes from a completed read, so the score's own read has at least its version, and the archive can reproduce the score.
 
-`GET /v1/model` reads the version too. Proxies and the load generator use it to check a connection, so it reports a failed read as `fields_current`
+`GET /v1/model` reads the version too. Proxies may use it to check a connection, so it reports a failed read as `fields_current`
 instead of 503. `train` and `score` wait until that is true; otherwise they would leave out the new column.
 
 ## Rollback

@@ -33,6 +33,7 @@ struct MemoryStream final : transport::Stream {
   }
   void Append(std::string_view) override {}
   void Flush() override {}
+  void AcknowledgeInput() override {}
   size_t GetQueuedByteCount() const override { return 0; }
   void PauseReading() override { is_paused = true; }
   void ResumeReading() override { is_paused = false; }
