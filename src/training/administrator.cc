@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/unicode.h"
 #include "runtime/added_fields.h"
 #include "runtime/cluster_version.h"
 #include "runtime/guards.h"
@@ -355,6 +356,10 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
       return OkStatus();
     }
     case Request::ADD_FIELD:
+      if (model::FoldUnicodeCase(request.field()) ==
+          parts_.log.applied_batch_table().QueryLearnedRows({}).declaration().weight_column()) {
+        return absl::InvalidArgumentError("this name is the weight column of `neurocut train`");
+      }
       return runtime::AddRequestedField(parts_.settings, request, record);
     case Request::CHANGE_NODES:
       return ChangeNodes(request, action, record);

@@ -112,6 +112,10 @@ def test_a_weight_is_part_of_a_row_in_a_file(start_cluster, tmp_path):
     assert "Applied 0 rows" in train_text("a.csv", text)
     assert "line 3" in train_text("a.csv", text, 1, weight_column=None, no_weight_column=True)
     assert "Applied 0 rows" in train_text("a.csv", text, weight_column=None)  # It is remembered.
+    assert (
+        "weight column"
+        in cluster.run_client("fields", "add", "W", numeric=True, check=False).stderr
+    )
     unweighted_text = "id,customer,fraud\n3,c,0\n"
     assert "--no-weight-column" in train_text("d.csv", unweighted_text, 1, weight_column=None)
     assert "line 3" in train_text("b.csv", text.replace("0.1", "0.2"), exit_status=1)
