@@ -141,3 +141,11 @@ In the fifth run, every variant of the score path that added messages lost, and 
 2. Does training keep its rate in an overload with the new rules for removals, and what does each rule gain?
 
 Both compare variants within one run, so 223 servers are enough. With 37 other machines, that is just above the 256 up to which the tunnel stalls every 2 s.
+
+## The questions for the seventh run
+
+1. With the changes of [score-factors.md](score-factors.md) and [slow-hosts-in-steps.md](slow-hosts-in-steps.md), do 400 servers pass 1x for five minutes with both pauses? What do 2x, 4x and training alone reach?
+2. What do the faults of the benchmark's table cost now?
+3. Does a cluster of 1,000 machines start and hold 1x, and does it carry more than 400? It has never run. 940 server processes do not fit one machine's memory.
+
+The first two use 400 servers. The cluster then grows to 1,000 machines, which costs less than starting those anew.
