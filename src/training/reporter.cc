@@ -124,7 +124,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   if (status->failures().is_disk_stalled()) entry.set_lag_reason("stalled disk");
   entry.set_version(status->state().version());
   report.set_scored_rows_per_second(report.scored_rows_per_second() +
-                                    status->scored_rows_per_second() / topology.partition_count);
+                                    status->scored_rows_per_second());
   // Healthy includes a writer's own copy and enough copies of the partition elsewhere, so that an
   // operator who waits for every server to be healthy may take the next one.
   const auto holds = [&](const wire::Checkpoint& checkpoint) {

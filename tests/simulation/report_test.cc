@@ -17,5 +17,18 @@ TEST(ReportTest, StepFiguresExpireWhenTrainingStops) {
   });
 }
 
+TEST(ReportTest, ScoringRateDoesNotDependOnThePartitionCount) {
+  std::vector<double> rates;
+  for (const uint32_t partition_count : {1, 6}) {
+    const auto scenario = [&](Simulation& run) {
+      run.scheduler.RunFor(2s);
+      rates.push_back(FetchReport(run).scored_rows_per_second());
+    };
+    RunScenario({.partition_count = partition_count, .replica_count = 1}, scenario, 1);
+  }
+  ASSERT_GT(rates.at(0), 0);
+  EXPECT_NEAR(rates.at(1) / rates.at(0), 1, 0.5);
+}
+
 }  // namespace
 }  // namespace neurocut::simulation
