@@ -12,6 +12,8 @@ constexpr Duration kPingDelayPerServer = 2ms;
 // More unresponsive servers than this have a common cause, which is not a single link.
 constexpr size_t kMaxIndependentUnresponsiveCount = 4;
 constexpr size_t kSecondObserverCount = 2;
+// A server with this many broken links is their common cause.
+constexpr int kMinIsolatedLinkCount = 3;
 constexpr const char* kStragglerReason = "it is much slower than the others";
 
 }  // namespace
@@ -138,6 +140,7 @@ std::optional<AttemptFailure> StallDetector::FindReportedServer() {
   const bool is_advancing =
       detector_.GetTime() <
       std::max(progress_time_ + detector_.tuning().pause_timeout, computation_end_time_);
+  const runtime::Topology& topology = detector_.topology();
   std::map<NodeId, int> link_counts;
   for (const Link& link : std::views::keys(reports_)) {
     ++link_counts[link.first];
@@ -161,6 +164,13 @@ std::optional<AttemptFailure> StallDetector::FindReportedServer() {
       const NodeId failed_end = std::ranges::max(peer, reporter, {}, [&](NodeId server) {
         return std::pair(HasResponsiveStandby(server), get_link_failures(server));
       });
+      // The peer's standbys soon answer or fail. Until then, each of its reporters would be
+      // removed.
+      if (failed_end == reporter &&
+          link_counts[peer] >= std::max(kMinIsolatedLinkCount, link_counts[reporter] + 1) &&
+          participants_.ListGroupMembers(topology, topology.GetPartition(peer)).size() > 1) {
+        continue;
+      }
       // It is a standby for the other end once it answers the ping that a report has just caused.
       if (get_link_failures(failed_end) < get_link_failures(failed_end == peer ? reporter : peer) &&
           detector_.GetSilence(failed_end) && !detector_.IsUnresponsive(failed_end)) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <set>
+#include <utility>
 
 #include "tests/simulation/fake_environment.h"
 
@@ -143,6 +144,17 @@ TEST_F(StallDetectorTest, ShortSilencesOfTheLastAwaitedServerCountUnlessItsGroup
   };
   for (int count = 0; count < 5; ++count) EXPECT_FALSE(delay_answers({0, 8}));
   EXPECT_EQ(delay_answers({0}).value().failed_servers, std::vector{NodeId(0)});
+}
+
+TEST_F(StallDetectorTest, ReportersOfOneServerStayWhileItsStandbysAreLate) {
+  silent_servers_ = {9, 17, 25, 33};
+  for (const uint32_t server : silent_servers_) failures_.Await(NodeId(server), 0ms);
+  for (const uint32_t reporter : {2, 3, 4}) reports_.push_back({reporter, 1, Report::UNREACHABLE});
+  EXPECT_FALSE(RunFor(tuning_.pause_timeout / 2));
+  for (const uint32_t server : std::exchange(silent_servers_, {})) {
+    failures_.ConsumeMessage(NodeId(server), {});
+  }
+  EXPECT_EQ(ListFailedServersWithin(tuning_.pause_timeout / 2), std::set{1U});
 }
 
 TEST_F(StallDetectorTest, ServerWithTheMostBrokenLinksFails) {
