@@ -49,11 +49,26 @@ def format_means(increases: dict[str, float], prefix: str, condition: str, count
     return ", ".join(parts)
 
 
+def print_completions(increases: dict[str, float]) -> None:
+    parts = []
+    for name, count in increases.items():
+        if not name.startswith("step_completions_total") or count <= 0:
+            continue
+        _, event, _, stage, _ = name.split('"')
+        prefix = name.replace("completions_total", "completion_seconds_total").rstrip("}")
+        times = (increases[f'{prefix},share="{share}"}}'] for share in ("half", "p90", "last"))
+        parts.append(
+            f"{event}{stage} " + "/".join(f"{1000 * total / count:.0f}" for total in times)
+        )
+    print("half/90%/last, ms:", ", ".join(parts))
+
+
 def print_latencies(increases: dict[str, float]) -> None:
     step_count = increases['step_attempts_total{outcome="prepared"}']
     row_count = increases["applied_rows_total"] / max(step_count, 1)
     phases = format_means(increases, "step_phase_seconds_total", "", step_count)
     print(f"{step_count:.0f} steps of {row_count:.0f} rows, ms: {phases}")
+    print_completions(increases)
     print("waits, ms:", format_means(increases, "step_delay_seconds_total", "", step_count))
     for name, count in increases.items():
         if name.startswith("traced_scores_total") and count > 0:

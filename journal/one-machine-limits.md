@@ -1,0 +1,86 @@
+# What limits one 32-core machine
+
+## Problem
+
+One machine should carry 2.5 times the base load. Short runs passed 1.5x and failed 2x, with a fifth of the cores idle.
+
+## Method
+
+The stand-in ran as 4 x 3 with TLS on otherwise idle virtual machines with 32 Zen 3 vCPUs, which have AVX2 only. `bench/thread_usage.py DATA_DIRECTORY` prints each node's time on a core
+and in the run queue, the phases of a step and the parts of a score. **Unless stated, a figure is one run of 11 to 14 s without pauses.** Each series had another machine.
+Equal settings differed by 8% in throughput and fivefold in misses, so only large effects are established.
+
+## The cost of a row
+
+Two overloaded runs with different mixes give the servers' CPU time: **0.15 ms for a score, and 0.26 ms for a trained row.** The gateway, the controllers and the load generator take 4 to 5 cores more.
+
+| Load | Servers' cores | In all |
+|---|---|---|
+| 1x | 14 | 17 |
+| 1.5x | 21 | 25 |
+| 2x | 28 | 33 |
+| 2.5x | 35 | 41 |
+
+So no scheduling passes 2x on these machines. The [earlier estimate](shared-work.md#distance-to-the-roofline) of 26 cores for 2.5x came from another CPU. A profile of all nodes in an overload:
+
+| Work | Share | Largest items |
+|---|---|---|
+| Forward kernel | 45% | The scan 17%, write counts 4.7%, range lookups 3% |
+| Preparation, on three replicas | 12% | Line copies 5%, stores 3% |
+| Gradients and updates | 9% | None over 1.1% |
+| Payloads | 6% | Sorting 2% |
+| Operating system; TLS | 7%; 2% | |
+| Copies; allocation | 2.7%; 2.7% | |
+| Checkpoints and the scrub | 3% | |
+
+On a Zen 4, half of the scan's samples are at its prefetches and its first loads of a line. The rest is about 45 instructions a line.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| Passes continue while a large step's cells are stored | At 1.5x, 0.14% misses and a p99 of 43 ms, against 1.5% and 52. Its other run, the first after a build, had 6.9%. Nothing at 2x. **Not established** |
+| The router forwards overlapping lists of 128 or more occurrences without merging them | Not measured alone. It removes two of a pass's three sorts from a gateway whose servers have several threads |
+| A gateway keeps its batches' submission times in a set | The scans had 8.6% of the samples of its event loop at 1.75x, and grew with the backlog. That loop then took 0.65 cores at 1.5x, against 0.73 to 0.75 before the last two changes, on other machines |
+
+The stores needed no pause, because every line that changes has a copy by then, which passes read instead. A partition whose passes search the cells still pauses.
+The first version of the second change rebuilt overlapping lists without sorting them when `max_active` removed a neuron, and the equivalence tests found it.
+
+## What failed
+
+At 2x, which offers 50,000 scores and 80,000 rows a second. The last column counts rows and admitted scores at the costs above.
+
+| Setting | Idle cores | Thousand scores; rows a second | Misses | Cores of useful work |
+|---|---|---|---|---|
+| Default: 3 threads | 7.0 to 7.4 | 50; 50 to 61 | 32% to 57% | 20.5 to 23.3 |
+| 4 threads | 6.4 to 6.8 | 50; 61 to 66 | 58% to 75% | 23.4 to 24.8 |
+| 4 threads, workers at nice 10 | 6.6 | 50; 58 | 43% | 22.5 |
+| 6 x 3 with 2 threads | 9.4 | 50; 43 | 46% | 18.8 |
+| 2 workers for live scores, and 4 for training that yield after each slice | 6.8 | 27; 71 | 64% | 22.4 |
+| The same 4 at nice 10 instead | 6.7 | 30; 67 | 56% | 22.0 |
+| 3 for live scores, and 6 under `SCHED_IDLE` | 5.1 | 50; 58 | 32% | 22.5 |
+| 2 workers, each pinned to its own core | 8.2 | 50; 59 | 28% | 22.8 |
+| 5 workers, pinned two to a core | 5.3 | 27; 82 | 87% | 25.3 |
+| The same, yielding after training slices | 4.6 | 28; 76 | 71% | 23.9 |
+| 4 pinned workers, and a core for the gateway's loop | 6.6 | 50; 56 | 17% | 22.0 |
+| Each model replica on 9 cores, and all else on 5 | 6.7 | 50; 61 | 28% | 23.5 |
+
+With 7 threads, a median of 52 threads was runnable while 7 cores were idle, so we blamed the kernel's load balancing. Pinning recovered only 2 cores. The rest is presumably idle at the barriers of a step.
+
+At 1.75x, three runs with the defaults had 3% to 16% misses, a p50 of 23 to 29 ms and 62,000 to 67,000 rows a second.
+
+| Setting | Misses | p50, ms | Thousand rows a second |
+|---|---|---|---|
+| Live scoring gets 16 slices for each of training, in place of 4 | 3.7% | 22 | 61 |
+| Three times the interval between passes | 6.9% | 26 | 66 |
+| Live requests in one or two ranges | 4.1% | 23 | 65 |
+| glibc with a larger thread cache, no fast bins and huge pages | 7.8% | 24 | 59 |
+| 4 threads | 11% | 30 | 64 |
+| That, with workers at nice 7 and scheduler slices of 0.5 ms for the gateway and the controllers | 10% | 29 | 59 |
+| That, with the larger share of live scoring and steps of 600 ms | 8.9% | 30 | 69 |
+| **Two gateways** | **0.9%** | **16** | 58 |
+
+Only the second gateway is outside the noise. It is not the default: a client with one URL would get half of the gateway threads, and a second port would be taken. `UP_OPTIONS='--gateways 2' bench/main-job` uses both.
+[The estimate](capacity-estimate.md) behind `up --score-rate` gives that loop 0.29 cores at 1.5x, under half of what it takes on these machines.
+
+We also suspected once more that the host disables speculative store bypass, and a microbenchmark once more refuted it.
