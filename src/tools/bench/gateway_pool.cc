@@ -9,6 +9,9 @@ namespace neurocut::tools {
 namespace {
 
 constexpr Duration kReconnectInterval = 100ms;
+// A connection is preferred after this long without a request. Otherwise the spare ones would all
+// reach the gateway's idle timeout together, and their new handshakes would delay scores.
+constexpr Duration kMaxIdleDuration = 5s;
 // The gateway answers it without the cluster. Any status shows that the gateway is running.
 constexpr std::string_view kProbePath = "/v1/model";
 
@@ -50,16 +53,17 @@ void GatewayPool::CheckConnections(TimePoint now) {
 }
 
 size_t GatewayPool::SelectConnection(TimePoint now) {
+  const size_t previous_index = selected_index_;
+  for (size_t offset = 1; offset <= gateway_count_; ++offset) {
+    const size_t capacity = SelectGateway(GetGatewayIndex(previous_index + offset), now);
+    if (capacity != 0) return capacity;
+  }
   std::optional<size_t> choice;
   for (size_t offset = 1; offset <= links_.size(); ++offset) {
-    const size_t index = (selected_index_ + offset) % links_.size();
+    const size_t index = (previous_index + offset) % links_.size();
     const Link& link = links_[index];
     if (link.state != LinkState::kOpen) continue;
     if (link.requests.size() >= options_.max_outstanding_count) continue;
-    if (!IsStalled(link, now)) {
-      choice = index;
-      break;
-    }
     // Among stalled connections, the most recent progress marks a gateway that is only slow.
     if (!choice || link.progress_time > links_[*choice].progress_time + options_.stall_threshold) {
       choice = index;
@@ -70,13 +74,16 @@ size_t GatewayPool::SelectConnection(TimePoint now) {
   return options_.max_outstanding_count - links_[selected_index_].requests.size();
 }
 
+// The first idle connection is reused soon after its last response, so the request carries that
+// response's TCP acknowledgement. In rotation, each would be a packet (journal/score-factors.md).
 size_t GatewayPool::SelectGateway(size_t gateway_index, TimePoint now) {
   size_t max_capacity = 0;
   for (size_t index = gateway_index; index < links_.size(); index += gateway_count_) {
     const Link& link = links_[index];
     const size_t capacity = options_.max_outstanding_count - link.requests.size();
-    if (link.state != LinkState::kOpen || IsStalled(link, now) || capacity <= max_capacity)
-      continue;
+    if (link.state != LinkState::kOpen || IsStalled(link, now)) continue;
+    const bool is_overdue = link.requests.empty() && now - link.progress_time >= kMaxIdleDuration;
+    if (capacity <= max_capacity && !is_overdue) continue;
     max_capacity = capacity;
     selected_index_ = index;
   }

@@ -42,7 +42,7 @@ struct PoolOutcome {
   std::string_view failure_code;  // Empty for status 200.
 };
 
-// Pipelined connections to all gateways, used in rotation. Each request gets exactly one outcome.
+// Pipelined connections to all gateways, which take turns. Each request gets exactly one outcome.
 // Not thread-safe: the thread that runs `io_context` makes all calls.
 class GatewayPool {
  public:
@@ -58,8 +58,8 @@ class GatewayPool {
   // Closes connections that timed out, and probes those that are not open. Call it every tick.
   void CheckConnections(TimePoint now);
 
-  // Selects the connection for the following requests. Returns how many it can take; 0 if every
-  // connection is down or full.
+  // Selects the connection for the following requests: the next gateway's one with the fewest
+  // requests. Returns how many it can take; 0 if every connection is down or full.
   size_t SelectConnection(TimePoint now);
   // The same among the connections of one gateway. Returns 0 also if they are all stalled.
   size_t SelectGateway(size_t gateway_index, TimePoint now);

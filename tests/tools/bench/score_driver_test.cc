@@ -108,5 +108,40 @@ TEST_F(ScoreDriverTest, AvoidsAStalledGateway) {
   EXPECT_LT(statistics_.GetFailureCount(), statistics_.GetRequestCount() / 3);
 }
 
+TEST(GatewayPoolTest, GatewaysTakeTurnsAndIdleConnectionsAreReused) {
+  boost::asio::io_context io_context;
+  int probe_count = 0;
+  const auto count_probe = [&](int request_index) {
+    probe_count += request_index == 0 ? 1 : 0;
+    return 1;
+  };
+  const ScriptedGateway first(io_context, count_probe);
+  const ScriptedGateway second(io_context, count_probe);
+  const std::vector endpoints = {first.GetEndpoint(), second.GetEndpoint()};
+  std::vector<size_t> connection_indices;
+  GatewayPool pool(io_context, endpoints, {2, 10, 1h, 1h}, /*first_index=*/1,
+                   [&](const PoolOutcome& outcome) {
+                     connection_indices.at(outcome.request.id) = outcome.connection_index;
+                   });
+  const TimePoint start_time = BootClock::now();
+  // Sends `count` requests that overlap, and returns their connections.
+  const auto send_requests = [&](size_t count, TimePoint now) {
+    connection_indices.assign(count, 0);
+    for (uint64_t id = 0; id < count; ++id) {
+      EXPECT_NE(pool.SelectConnection(now), 0);
+      pool.Get("/", {id, now, now});
+      pool.Flush();
+    }
+    while (pool.outstanding_count() != 0) io_context.run_one();
+    return connection_indices;
+  };
+  pool.CheckConnections(start_time);
+  while (probe_count < 4) io_context.run_one();
+  io_context.poll();
+  EXPECT_EQ(send_requests(2, start_time), (std::vector<size_t>{0, 1}));
+  EXPECT_EQ(send_requests(6, start_time), (std::vector<size_t>{0, 1, 2, 3, 0, 1}));
+  EXPECT_EQ(send_requests(2, BootClock::now() + 1min), (std::vector<size_t>{2, 3}));
+}
+
 }  // namespace
 }  // namespace neurocut::tools
