@@ -8,12 +8,16 @@ namespace {
 // The estimate of an unused node halves in this time, so that it is measured again. Each
 // such measurement may hit a stall, and a noisy host stays noisy for tens of seconds.
 constexpr Duration kEstimateHalfLife = 10s;
+// About one request's service time. A scorer with this mean queue delay is over half busy, and its
+// slowest replies wait for several milliseconds (journal/score-factors.md).
+constexpr Duration kBusyQueueDelay = 500us;
+constexpr int kSmoothingDivisor = 8;
 
 }  // namespace
 
-Duration ReplicaSelector::NodeState::EstimateLatency(TimePoint now) const {
+Duration ReplicaSelector::NodeState::DecayMean(Duration mean, TimePoint now) const {
   return std::chrono::round<Duration>(
-      mean_latency / (1 + ToSeconds(now - request_time) / ToSeconds(kEstimateHalfLife)));
+      mean / (1 + ToSeconds(now - request_time) / ToSeconds(kEstimateHalfLife)));
 }
 
 bool ReplicaSelector::IsLate(NodeId node, Duration max_wait) const {
@@ -32,11 +36,14 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
   std::optional<NodeId> best_node;
   std::pair<bool, double> best_cost;  // Whether the node is late, and its expected latency.
   size_t candidate_count = 0;
-  const size_t failed_count = std::ranges::count_if(
-      std::span(route.nodes).first(route.preferred_count),
-      [this](NodeId node) { return !IsInView(node) || detector_.IsUnresponsive(node); });
-  const size_t preferred_count = std::min(route.preferred_count + failed_count, route.linked_count);
-  const size_t active_count = std::min(route.active_count + failed_count, route.linked_count);
+  const size_t extra_count =
+      std::ranges::count_if(std::span(route.nodes).first(route.preferred_count), [&](NodeId node) {
+        const NodeState& state = nodes_[node];
+        return !IsInView(node) || detector_.IsUnresponsive(node) ||
+               state.DecayMean(state.mean_queue_delay, now) > kBusyQueueDelay;
+      });
+  const size_t preferred_count = std::min(route.preferred_count + extra_count, route.linked_count);
+  const size_t active_count = std::min(route.active_count + extra_count, route.linked_count);
   for (size_t rank = 0; rank < route.nodes.size(); ++rank) {
     if (candidate_count != 0 && (candidate_count == active_count || rank == preferred_count)) break;
     const NodeId node = route.nodes[rank];
@@ -44,7 +51,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     const NodeState& state = nodes_[node];
     const Duration wait = detector_.GetWaitDuration(node);
     const bool is_late = IsLate(node, max_wait);
-    const std::pair cost(is_late, ToSeconds(std::max(state.EstimateLatency(now), wait) + 1us) *
+    const std::pair cost(is_late, ToSeconds(std::max(state.DecayMean(state.mean_latency, now), wait) + 1us) *
                                       (1 + state.outstanding_count));
     if (!is_late) ++candidate_count;
     if (best_node && cost >= best_cost) continue;
@@ -57,8 +64,10 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
 void ReplicaSelector::RecordRequest(NodeId node) {
   NodeState& state = nodes_[node];
   ++state.outstanding_count;
-  state.mean_latency = state.EstimateLatency(detector_.GetTime());
-  state.request_time = detector_.GetTime();
+  const TimePoint now = detector_.GetTime();
+  state.mean_latency = state.DecayMean(state.mean_latency, now);
+  state.mean_queue_delay = state.DecayMean(state.mean_queue_delay, now);
+  state.request_time = now;
 }
 
 void ReplicaSelector::RecordReply(NodeId node, Duration latency) {
@@ -66,7 +75,13 @@ void ReplicaSelector::RecordReply(NodeId node, Duration latency) {
   NEUROCUT_CHECK(state.outstanding_count-- != 0);
   if (state.mean_latency == Duration()) state.mean_latency = latency;
   // The bound keeps one long pause from excluding a node for minutes.
-  state.mean_latency += (std::min(latency, 4 * state.mean_latency) - state.mean_latency) / 8;
+  state.mean_latency += (std::min(latency, 4 * state.mean_latency) - state.mean_latency) / kSmoothingDivisor;
+}
+
+void ReplicaSelector::RecordQueueDelay(NodeId node, Duration delay) {
+  Duration& mean = nodes_[node].mean_queue_delay;
+  // With the bound, the queue behind one stall is no standing queue.
+  mean += (std::min(delay, 4 * kBusyQueueDelay) - mean) / kSmoothingDivisor;
 }
 
 void ReplicaSelector::RecordRefusal(NodeId node) {

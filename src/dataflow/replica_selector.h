@@ -38,12 +38,17 @@ class ReplicaSelector {
   void RecordRefusal(NodeId node);
   // The request is no longer needed, after `duration` without a reply.
   void RecordAbandonment(NodeId node, Duration duration);
+  // `delay` is the wire::StageReply.queue_us of a live request. Each preferred node with a standing
+  // queue adds one more node to the candidates, as a failed one does.
+  void RecordQueueDelay(NodeId node, Duration delay);
 
  private:
   struct NodeState {
-    Duration EstimateLatency(TimePoint now) const;
+    // Returns `mean` as discounted for the time since the last request.
+    Duration DecayMean(Duration mean, TimePoint now) const;
 
     Duration mean_latency{};
+    Duration mean_queue_delay{};
     TimePoint request_time = kDistantPast;
     TimePoint refusal_time = kDistantPast;
     uint32_t outstanding_count = 0;

@@ -119,6 +119,10 @@ void RoutedPass::AddBackwardFields(size_t call_index, NodeId server) {
 }
 
 void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
+  // A busy server's reply often follows that of its hedge.
+  if (options_.pass_class == wire::LIVE_SCORING && !reply.is_declined()) {
+    router_.selector_.RecordQueueDelay(server, reply.queue_us() * 1us);
+  }
   const std::optional<size_t> index = FindCall(server);
   if (!index) return;
   const Hop hop = pass_.hop();

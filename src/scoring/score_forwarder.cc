@@ -39,10 +39,15 @@ void ScoreForwarder::Score(runtime::ScoreRequest request,
 }
 
 std::optional<Duration> ScoreForwarder::EstimatePassDuration() const {
-  // An overloaded gateway must not spread the excess, unless its one core is the cause.
-  if (batcher_.is_overloaded() && !has_one_core_) return std::nullopt;
-  return batcher_.GetPassDuration().transform(
-      [this](Duration duration) { return has_one_core_ ? kOneCoreSlowdown * duration : duration; });
+  const std::optional<Duration> duration = batcher_.GetPassDuration();
+  if (duration && has_one_core_) return kOneCoreSlowdown * *duration;
+  // An overloaded gateway must not spread an excess of load. But if refusals cannot bring its passes
+  // within the latency that admission aims at, the cause is its host.
+  const runtime::ScoringTuning& tuning = tuning_.scoring;
+  const bool has_excess_load =
+      batcher_.is_overloaded() &&
+      duration <= tuning.overload_latency_share * tuning.score_latency_target;
+  return has_excess_load ? std::nullopt : duration;
 }
 
 void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {

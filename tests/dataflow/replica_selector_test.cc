@@ -60,6 +60,21 @@ TEST_F(ReplicaSelectorTest, FallbackSharesTheLoadOfPreferredNodesOutsideTheView)
   EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(2));
 }
 
+TEST_F(ReplicaSelectorTest, AnotherNodeSharesTheLoadOfOneWithAStandingQueue) {
+  RecordCall(NodeId(0), 3ms);
+  RecordCall(NodeId(1), 4ms);
+  RecordCall(NodeId(2), 2ms);
+  RecordCall(NodeId(3), 1ms);
+  selector_.RecordQueueDelay(NodeId(0), 1s);
+  EXPECT_EQ(ChooseNode(), NodeId(0)) << "one long wait is no standing queue";
+  for (int count = 0; count < 10; ++count) selector_.RecordQueueDelay(NodeId(0), 1ms);
+  EXPECT_EQ(ChooseNode(), NodeId(2));
+  for (int count = 0; count < 10; ++count) selector_.RecordQueueDelay(NodeId(1), 1ms);
+  EXPECT_EQ(ChooseNode(), NodeId(3));
+  base_.AdvanceTime(10s);
+  EXPECT_EQ(ChooseNode(), NodeId(0)) << "the queue delays of unused nodes expire";
+}
+
 TEST_F(ReplicaSelectorTest, NeverChoosesAnExcludedNodeOrOneOutsideTheView) {
   selector_.set_view(runtime::ServerSet("\x0a"));
   detector_.HandleLinkFailure(NodeId(3));

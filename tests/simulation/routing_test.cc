@@ -169,6 +169,48 @@ TEST(RoutingTest, TwoFastGatewaysScoreForFourSlowOnes) {
               [](uint64_t) { return MakeDenseModel(3, 6); });
 }
 
+// Gateway 0 gets its replies late, and at 20 kB a second. It is overloaded before its peers answer it.
+TEST(RoutingTest, GatewayThatItsSlowHostOverloadsForwards) {
+  const auto run_scenario = [](Simulation& simulation) {
+    const NodeId slow_gateway = simulation.cluster.topology().GetGateway(0);
+    bool are_peers_silent = true;
+    TimePoint link_idle_time;
+    simulation.cluster.set_interceptor(
+        [&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+          if (message.has_forwarded_requests()) return !are_peers_silent;
+          if (receiver != slow_gateway || !message.has_stage_reply()) return true;
+          const TimePoint now = simulation.scheduler.now();
+          link_idle_time = std::max(link_idle_time, now) + 50us * message.ByteSizeLong();
+          return DelayMessage(simulation, link_idle_time + 12ms - now, sender, receiver, message);
+        });
+    const std::string rows = simulation.history.score_rows().CopyRows(0, 1).Encode();
+    // Sends 2,000 scores in a second, and returns the number that were refused.
+    const auto count_refused_scores = [&] {
+      int reply_count = 0;
+      int refused_count = 0;
+      for (uint32_t index = 0; index < 2000; ++index) {
+        simulation.cluster.CallGateway(slow_gateway, [&](runtime::GatewayService& gateway) {
+          gateway.Score({rows, 1}, [&](const StatusOr<runtime::ScoreReply>& reply) {
+            ++reply_count;
+            refused_count += reply.ok() ? 0 : 1;
+          });
+        });
+        simulation.scheduler.RunFor(500us);
+      }
+      simulation.scheduler.RunUntil([&] { return reply_count == 2000; }, 5s);
+      return refused_count;
+    };
+    count_refused_scores();
+    ASSERT_GT(count_refused_scores(), 200);
+    are_peers_silent = false;
+    count_refused_scores();
+    EXPECT_EQ(count_refused_scores(), 0);
+    simulation.cluster.set_interceptor(nullptr);
+  };
+  RunScenario({.gateway_count = 4}, run_scenario, /*default_seed_count=*/1,
+              [](uint64_t) { return MakeDenseModel(3, 6); });
+}
+
 // All passes take equally long.
 TEST(RoutingTest, OneCoreGatewaysLeaveTheirPassesToLargerOnes) {
   const auto run_scenario = [](Simulation& simulation) {
