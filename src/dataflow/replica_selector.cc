@@ -36,7 +36,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
   std::optional<NodeId> best_node;
   std::pair<bool, double> best_cost;  // Whether the node is late, and its expected latency.
   size_t candidate_count = 0;
-  const size_t extra_count =
+  const size_t extra_count = route.spare_count +
       std::ranges::count_if(std::span(route.nodes).first(route.preferred_count), [&](NodeId node) {
         const NodeState& state = nodes_[node];
         return !IsInView(node) || detector_.IsUnresponsive(node) ||

@@ -12,6 +12,9 @@ constexpr uint32_t kMinDividedGroupSize = 3;
 // Gateways send most of a group's scores to its one or two fastest scorers. With a quarter of a
 // larger group, this many leave them that choice.
 constexpr uint32_t kSufficientScorerCount = 3;
+// Some group's scorers are usually all on slow hosts, and a hop waits for that group. So each gateway
+// also uses this many trainers, if they answer sooner (journal/score-factors.md).
+constexpr size_t kSpareScorerCount = 2;
 // A router's position stays within the intervals of this many trainers while their weights change
 // or one of them is missing.
 constexpr size_t kTrainersPerRouter = 3;
@@ -134,6 +137,7 @@ Route RoleAssignment::GetRoute(NodeId router, PartitionId partition) const {
   append_inactive_members();
   route.active_count = route.preferred_count;
   route.linked_count = nodes.size();
+  route.spare_count = kSpareScorerCount;
   return route;
 }
 

@@ -16,6 +16,7 @@ struct Route {
   // The router keeps links to this many. Each preferred node that has failed raises both counts
   // above by one, up to this.
   size_t linked_count = 0;
+  size_t spare_count = 0;  // Raises both counts even while no node has failed.
 };
 
 // Which servers score, and which may train and route training passes and so have the links for it.

@@ -343,15 +343,27 @@ void DrainOnSignal(boost::asio::signal_set& signals, api::HttpServer& server,
   });
 }
 
+bool HasManyPartitions(const NodeContext& context) {
+  return context.loop.topology().partition_count >= 16;
+}
+
 // Each hand-off between threads can wait for a busy host (journal/wakeup-delays.md). With many
 // partitions, HTTP adds little to the event loop's work, and the network stack needs the other
 // cores of a small machine. On a shared host, an HTTP thread uses the cores that others leave idle.
 bool ServesClientsOnEventLoop(const NodeContext& context) {
-  constexpr uint32_t kMinPartitionCount = 16;
-  const size_t max_thread_count =
-      context.loop.topology().partition_count >= kMinPartitionCount ? 3 : 1;
-  return context.thread_count <= max_thread_count &&
+  return context.thread_count <= (HasManyPartitions(context) ? 3 : 1) &&
          CountHostNodes(context.config, context.node) == 1;
+}
+
+// A pass over many partitions wakes its gateway dozens of times, and a virtual machine's idle core
+// waits for the host each time. Polling takes a core, so the network stack must have two others
+// (journal/score-factors.md).
+Duration ChoosePollingDuration(const NodeContext& context) {
+  constexpr Duration kHopDuration = 4ms;
+  const bool has_own_host = CountHostNodes(context.config, context.node) == 1 &&
+                            !transport::Address{context.node.host}.IsLoopback();
+  return HasManyPartitions(context) && has_own_host && CountAvailableCores() >= 3 ? kHopDuration
+                                                                                  : 0ms;
 }
 
 // `restart_loss` is the accepted loss for which the gateway starts again, on entry and on return.
@@ -388,6 +400,7 @@ Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>&
   }
   GatewayNode gateway(context.loop, context.network.settings(), std::move(seen_record));
   gateway.set_has_one_core(CountAvailableCores() == 1);
+  context.loop.SetPollingDuration(ChoosePollingDuration(context));
   WitnessingGateway node(context.loop, *root, gateway, http_options.cluster_id);
   http_options.traffic = gateway.traffic();
   http_options.commit_tokens = &node.tokens();

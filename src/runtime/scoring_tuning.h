@@ -34,8 +34,8 @@ struct ScoringTuning {
   // Passes within this share of the latency target are fast enough, whatever the peers' take.
   double forwarding_latency_share = 0.3;
   // A second peer gets the same requests while its passes are within this share of the latency
-  // target. Longer passes suggest that it has no CPU time to spare (journal/score-tail.md).
-  double duplicate_latency_share = 0.3;
+  // target. On a slower path, the doubled rows cost more than they save (journal/score-factors.md).
+  double duplicate_latency_share = 0.2;
   Duration GetMinForwardingPassDuration() const {
     return std::chrono::round<Duration>(forwarding_latency_share * score_latency_target);
   }

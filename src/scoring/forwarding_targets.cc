@@ -14,8 +14,8 @@ void ForwardingTargets::ObservePeer(NodeId peer, std::optional<Duration> duratio
   }
 }
 
-bool ForwardingTargets::HasSpareCapacity(NodeId peer) const {
-  return pass_durations_.at(peer) < tuning_.duplicate_latency_share * tuning_.score_latency_target;
+bool ForwardingTargets::HasPassesWithin(NodeId peer, double latency_share) const {
+  return pass_durations_.at(peer) < latency_share * tuning_.score_latency_target;
 }
 
 void ForwardingTargets::Update(std::optional<Duration> own_duration, bool has_one_core,
@@ -33,7 +33,7 @@ void ForwardingTargets::Update(std::optional<Duration> own_duration, bool has_on
   } else {
     // If most gateways are slow, fewer peers suffice while they have CPU time to spare. A gateway
     // with one core has even less.
-    std::erase_if(targets_, [&](NodeId peer) { return !has_one_core && !HasSpareCapacity(peer); });
+    std::erase_if(targets_, [&](NodeId peer) { return !has_one_core && !HasPassesWithin(peer, tuning_.forwarding_latency_share); });
     if (targets_.size() < std::max<size_t>(2, half_count / 4)) targets_.clear();
   }
   if (targets_.empty()) return;
@@ -45,7 +45,9 @@ std::vector<NodeId> ForwardingTargets::TakeNextPeers() {
   NEUROCUT_CHECK(is_forwarding());
   std::vector<NodeId> peers = {targets_[next_index_++ % targets_.size()]};
   const NodeId second_peer = targets_[next_index_ % targets_.size()];
-  if (second_peer != peers.front() && HasSpareCapacity(second_peer)) peers.push_back(second_peer);
+  if (second_peer != peers.front() && HasPassesWithin(second_peer, tuning_.duplicate_latency_share)) {
+peers.push_back(second_peer);
+}
   return peers;
 }
 

@@ -27,7 +27,8 @@ class ForwardingTargets {
   std::vector<NodeId> TakeNextPeers();
 
  private:
-  bool HasSpareCapacity(NodeId peer) const;
+  // `latency_share` is a share of the latency target.
+  bool HasPassesWithin(NodeId peer, double latency_share) const;
 
   const runtime::ScoringTuning& tuning_;
   std::map<NodeId, Duration> pass_durations_;  // Of the peers that accept requests.

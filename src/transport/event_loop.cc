@@ -114,6 +114,8 @@ class AsioEventLoop final : public EventLoop {
     Post([this, counts = std::move(counts)] { HandleReplacementCounts(counts); });
   }
 
+  void SetPollingDuration(Duration duration) override { polling_duration_ = duration; }
+
   asio::io_context& io_context() override { return io_context_; }
   const Address& listen_address() const override { return context_.options.listen_address; }
 
@@ -244,7 +246,7 @@ class AsioEventLoop final : public EventLoop {
     if (sleeps) {
       // A timer that expires too early costs one Advance, which is cheaper than moving it.
       if (deadline < timer_deadline_) ArmTimer(deadline, timeout);
-      io_context_.run_one();
+      HandleNextEvent();
       lock.lock();
       is_sleeping_ = false;
       lock.unlock();
@@ -252,6 +254,15 @@ class AsioEventLoop final : public EventLoop {
     const TimePoint poll_deadline = GetTime() + kMaxPollDuration;
     while (!is_stopping_ && io_context_.poll_one() > 0 && GetTime() < poll_deadline) {
     }
+  }
+
+  void HandleNextEvent() {
+    const TimePoint polling_end_time = GetTime() + polling_duration_;
+    while (is_polling_ && GetTime() < polling_end_time) {
+      if (io_context_.poll_one() > 0) return;
+    }
+    io_context_.run_one();
+    is_polling_ = GetTime() < polling_end_time;
   }
 
   void ArmTimer(TimePoint deadline, Duration timeout) {
@@ -313,6 +324,8 @@ class AsioEventLoop final : public EventLoop {
   LinkContext context_;
   std::optional<LinkTable> links_;  // Empty after Shutdown.
   runtime::Node* node_ = nullptr;
+  Duration polling_duration_{};
+  bool is_polling_ = false;  // The last wait for an event was shorter than polling_duration_.
   std::vector<wire::Envelope> local_messages_;
   asio::steady_timer timer_{io_context_};
   TimePoint timer_deadline_ = kDistantFuture;

@@ -75,6 +75,17 @@ TEST_F(ReplicaSelectorTest, AnotherNodeSharesTheLoadOfOneWithAStandingQueue) {
   EXPECT_EQ(ChooseNode(), NodeId(0)) << "the queue delays of unused nodes expire";
 }
 
+TEST_F(ReplicaSelectorTest, UsesASpareNodeOnlyIfItIsFaster) {
+  Route route = route_;
+  route.spare_count = 1;
+  RecordCall(NodeId(0), 3ms);
+  RecordCall(NodeId(1), 4ms);
+  RecordCall(NodeId(2), 2ms);
+  EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(2));
+  for (int count = 0; count < 10; ++count) RecordCall(NodeId(2), 5ms);
+  EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(0));
+}
+
 TEST_F(ReplicaSelectorTest, NeverChoosesAnExcludedNodeOrOneOutsideTheView) {
   selector_.set_view(runtime::ServerSet("\x0a"));
   detector_.HandleLinkFailure(NodeId(3));

@@ -238,6 +238,16 @@ TEST(EventLoopTest, RefusesToListenBeyondLoopbackWithoutTls) {
   EXPECT_THAT(EventLoop::Create(options).status().ToString(), HasSubstr("requires TLS"));
 }
 
+TEST(EventLoopTest, PollingLoopHandlesPostedWorkAndStops) {
+  TestNode node(MakeLoopOptions(0));
+  node.loop().SetPollingDuration(1h);
+  node.Start();
+  for (size_t count = 1; count <= 3; ++count) {
+    node.Send(0, {"payload"});
+    EXPECT_EQ(node.WaitForEvents(count).payloads.size(), count);
+  }
+}
+
 TEST(EventLoopTest, RunsJobsAndReturnsHaltError) {
   TestNode node(MakeLoopOptions(0));
   EventLoop& loop = node.loop();
