@@ -36,7 +36,8 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
   std::optional<NodeId> best_node;
   std::pair<bool, double> best_cost;  // Whether the node is late, and its expected latency.
   size_t candidate_count = 0;
-  const size_t extra_count = route.spare_count +
+  const size_t extra_count =
+      route.spare_count +
       std::ranges::count_if(std::span(route.nodes).first(route.preferred_count), [&](NodeId node) {
         const NodeState& state = nodes_[node];
         return !IsInView(node) || detector_.IsUnresponsive(node) ||
@@ -51,8 +52,9 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     const NodeState& state = nodes_[node];
     const Duration wait = detector_.GetWaitDuration(node);
     const bool is_late = IsLate(node, max_wait);
-    const std::pair cost(is_late, ToSeconds(std::max(state.DecayMean(state.mean_latency, now), wait) + 1us) *
-                                      (1 + state.outstanding_count));
+    const std::pair cost(is_late,
+                         ToSeconds(std::max(state.DecayMean(state.mean_latency, now), wait) + 1us) *
+                             (1 + state.outstanding_count));
     if (!is_late) ++candidate_count;
     if (best_node && cost >= best_cost) continue;
     best_node = node;
@@ -75,7 +77,8 @@ void ReplicaSelector::RecordReply(NodeId node, Duration latency) {
   NEUROCUT_CHECK(state.outstanding_count-- != 0);
   if (state.mean_latency == Duration()) state.mean_latency = latency;
   // The bound keeps one long pause from excluding a node for minutes.
-  state.mean_latency += (std::min(latency, 4 * state.mean_latency) - state.mean_latency) / kSmoothingDivisor;
+  state.mean_latency +=
+      (std::min(latency, 4 * state.mean_latency) - state.mean_latency) / kSmoothingDivisor;
 }
 
 void ReplicaSelector::RecordQueueDelay(NodeId node, Duration delay) {

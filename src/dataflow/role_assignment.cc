@@ -12,8 +12,8 @@ constexpr uint32_t kMinDividedGroupSize = 3;
 // Gateways send most of a group's scores to its one or two fastest scorers. With a quarter of a
 // larger group, this many leave them that choice.
 constexpr uint32_t kSufficientScorerCount = 3;
-// Some group's scorers are usually all on slow hosts, and a hop waits for that group. So each gateway
-// also uses this many trainers, if they answer sooner (journal/score-factors.md).
+// Some group's scorers are usually all on slow hosts, and a hop waits for that group. So each
+// gateway also uses this many trainers, if they answer sooner (journal/score-factors.md).
 constexpr size_t kSpareScorerCount = 2;
 // A router's position stays within the intervals of this many trainers while their weights change
 // or one of them is missing.

@@ -33,7 +33,9 @@ void ForwardingTargets::Update(std::optional<Duration> own_duration, bool has_on
   } else {
     // If most gateways are slow, fewer peers suffice while they have CPU time to spare. A gateway
     // with one core has even less.
-    std::erase_if(targets_, [&](NodeId peer) { return !has_one_core && !HasPassesWithin(peer, tuning_.forwarding_latency_share); });
+    std::erase_if(targets_, [&](NodeId peer) {
+      return !has_one_core && !HasPassesWithin(peer, tuning_.forwarding_latency_share);
+    });
     if (targets_.size() < std::max<size_t>(2, half_count / 4)) targets_.clear();
   }
   if (targets_.empty()) return;
@@ -45,9 +47,10 @@ std::vector<NodeId> ForwardingTargets::TakeNextPeers() {
   NEUROCUT_CHECK(is_forwarding());
   std::vector<NodeId> peers = {targets_[next_index_++ % targets_.size()]};
   const NodeId second_peer = targets_[next_index_ % targets_.size()];
-  if (second_peer != peers.front() && HasPassesWithin(second_peer, tuning_.duplicate_latency_share)) {
-peers.push_back(second_peer);
-}
+  if (second_peer != peers.front() &&
+      HasPassesWithin(second_peer, tuning_.duplicate_latency_share)) {
+    peers.push_back(second_peer);
+  }
   return peers;
 }
 

@@ -41,8 +41,8 @@ void ScoreForwarder::Score(runtime::ScoreRequest request,
 std::optional<Duration> ScoreForwarder::EstimatePassDuration() const {
   const std::optional<Duration> duration = batcher_.GetPassDuration();
   if (duration && has_one_core_) return kOneCoreSlowdown * *duration;
-  // An overloaded gateway must not spread an excess of load. But if refusals cannot bring its passes
-  // within the latency that admission aims at, the cause is its host.
+  // An overloaded gateway must not spread an excess of load. But if refusals cannot bring its
+  // passes within the latency that admission aims at, the cause is its host.
   const runtime::ScoringTuning& tuning = tuning_.scoring;
   const bool has_excess_load =
       batcher_.is_overloaded() &&

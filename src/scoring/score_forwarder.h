@@ -12,9 +12,9 @@ namespace neurocut::scoring {
 
 // Sends the live requests of a gateway whose passes are much slower than its peers' to the faster
 // peers, where they join the micro-batches. One message then replaces a pass's many on the slow
-// machine (journal/many-machines.md). The slow machine leaves no time for a hedge, so two fast peers get
-// each request at once, and the first reply counts. A request that neither scores in time is scored
-// here.
+// machine (journal/many-machines.md). The slow machine leaves no time for a hedge, so two fast
+// peers get each request at once, and the first reply counts. A request that neither scores in time
+// is scored here.
 //
 // A gateway with one core forwards to any larger ones, which need no clients of their own.
 //

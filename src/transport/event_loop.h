@@ -80,8 +80,8 @@ class EventLoop : public runtime::Environment {
   // Thread-safe. Merges `counts` into EventLoopOptions::replacement_counts.
   virtual void AddReplacementCounts(ReplacementCounts counts) = 0;
 
-  // While events are less than `duration` apart, the loop polls for that long before it sleeps. Call
-  // it before Run.
+  // While events are less than `duration` apart, the loop polls for that long before it sleeps.
+  // Call it before Run.
   virtual void SetPollingDuration(Duration duration) = 0;
 
   // Its handlers run on the node's thread, and Node::Advance follows each group of them.

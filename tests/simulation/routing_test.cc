@@ -169,7 +169,8 @@ TEST(RoutingTest, TwoFastGatewaysScoreForFourSlowOnes) {
               [](uint64_t) { return MakeDenseModel(3, 6); });
 }
 
-// Gateway 0 gets its replies late, and at 20 kB a second. It is overloaded before its peers answer it.
+// Gateway 0 gets its replies late, and at 20 kB a second. It is overloaded before its peers answer
+// it.
 TEST(RoutingTest, GatewayThatItsSlowHostOverloadsForwards) {
   const auto run_scenario = [](Simulation& simulation) {
     const NodeId slow_gateway = simulation.cluster.topology().GetGateway(0);
