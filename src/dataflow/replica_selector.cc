@@ -36,19 +36,24 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
   std::optional<NodeId> best_node;
   std::pair<bool, double> best_cost;  // Whether the node is late, and its expected latency.
   size_t candidate_count = 0;
-  const size_t extra_count =
-      route.spare_count +
-      std::ranges::count_if(std::span(route.nodes).first(route.preferred_count), [&](NodeId node) {
-        const NodeState& state = nodes_[node];
-        return !IsInView(node) || detector_.IsUnresponsive(node) ||
-               state.DecayMean(state.mean_queue_delay, now) > kBusyQueueDelay;
-      });
+  const auto is_busy = [&](NodeId node) {
+    return nodes_[node].DecayMean(nodes_[node].mean_queue_delay, now) > kBusyQueueDelay;
+  };
+  size_t failed_count = 0;
+  size_t extra_count = route.spare_count;
+  for (const NodeId node : std::span(route.nodes).first(route.preferred_count)) {
+    const bool has_failed = !IsInView(node) || detector_.IsUnresponsive(node);
+    failed_count += has_failed ? 1 : 0;
+    extra_count += has_failed || is_busy(node) ? 1 : 0;
+  }
   const size_t preferred_count = std::min(route.preferred_count + extra_count, route.linked_count);
   const size_t active_count = std::min(route.active_count + extra_count, route.linked_count);
   for (size_t rank = 0; rank < route.nodes.size(); ++rank) {
     if (candidate_count != 0 && (candidate_count == active_count || rank == preferred_count)) break;
     const NodeId node = route.nodes[rank];
     if (excluded.Contains(node) || !IsInView(node)) continue;
+    // Scores go first on a server, so a standing queue of them would starve a spare node's training.
+    if (candidate_count != 0 && rank >= route.preferred_count + failed_count && is_busy(node)) continue;
     const NodeState& state = nodes_[node];
     const Duration wait = detector_.GetWaitDuration(node);
     const bool is_late = IsLate(node, max_wait);

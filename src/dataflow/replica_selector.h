@@ -39,7 +39,8 @@ class ReplicaSelector {
   // The request is no longer needed, after `duration` without a reply.
   void RecordAbandonment(NodeId node, Duration duration);
   // `delay` is the wire::StageReply.queue_us of a live request. Each preferred node with a standing
-  // queue adds one more node to the candidates, as a failed one does.
+  // queue adds one more node to the candidates, as a failed one does. But a node that replaces no
+  // failed one is a candidate only while it has no such queue itself.
   void RecordQueueDelay(NodeId node, Duration delay);
 
  private:

@@ -86,6 +86,16 @@ TEST_F(ReplicaSelectorTest, UsesASpareNodeOnlyIfItIsFaster) {
   EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(0));
 }
 
+TEST_F(ReplicaSelectorTest, SpareNodeWithAStandingQueueOnlyReplacesAFailedOne) {
+  const Route route{route_.nodes, 3, 3, 4, /*spare_count=*/1};
+  for (const NodeId node : route.nodes) RecordCall(node, node == NodeId(3) ? 1ms : 3ms);
+  EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(3));
+  for (int count = 0; count < 10; ++count) selector_.RecordQueueDelay(NodeId(3), 1ms);
+  EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(0));
+  selector_.set_view(runtime::ServerSet("\x0e"));
+  EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(3));
+}
+
 TEST_F(ReplicaSelectorTest, NeverChoosesAnExcludedNodeOrOneOutsideTheView) {
   selector_.set_view(runtime::ServerSet("\x0a"));
   detector_.HandleLinkFailure(NodeId(3));
