@@ -46,6 +46,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     failed_count += has_failed ? 1 : 0;
     extra_count += has_failed || is_busy(node) ? 1 : 0;
   }
+  if (!may_use_spare_nodes_) extra_count = failed_count;
   const size_t preferred_count = std::min(route.preferred_count + extra_count, route.linked_count);
   const size_t active_count = std::min(route.active_count + extra_count, route.linked_count);
   for (size_t rank = 0; rank < route.nodes.size(); ++rank) {

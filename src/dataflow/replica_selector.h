@@ -20,6 +20,10 @@ class ReplicaSelector {
   // No server outside `view` is chosen.
   void set_view(runtime::ServerSet view) { view_ = std::move(view); }
 
+  // If false, only a failed node adds a candidate. A gateway's spare nodes are trainers, which scores
+  // must not slow while training is behind.
+  void set_may_use_spare_nodes(bool may_use) { may_use_spare_nodes_ = may_use; }
+
   // Another node has found `servers` late.
   void set_late_servers(runtime::ServerSet servers) { late_servers_ = std::move(servers); }
   const runtime::ServerSet& late_servers() const { return late_servers_; }
@@ -60,6 +64,7 @@ class ReplicaSelector {
   FailureDetector& detector_;
   runtime::ServerSet view_;
   runtime::ServerSet late_servers_;
+  bool may_use_spare_nodes_ = false;
   runtime::NodeTable<NodeState> nodes_;
 };
 

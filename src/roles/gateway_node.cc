@@ -148,6 +148,7 @@ TimePoint GatewayNode::Advance() {
     if (record) router_.SetView(runtime::ServerSet(record->view()));
     routed_record_ = std::move(record);
   }
+  router_.selector().set_may_use_spare_nodes(!batches_.HasBacklog());
   // In this order, what one part starts is sent by a later part in the same call.
   return std::min({forwarder_.Advance(), scores_.Advance(), queries_.Advance(), admin_.Advance(),
                    exports_.Advance(), versions_.Advance(), router_.Advance(), batches_.Advance(),

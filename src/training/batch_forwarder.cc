@@ -274,6 +274,14 @@ void BatchForwarder::SubmitBatches() {
   environment_.Send(relay_.value_or(locator_.coordinator()), message);
 }
 
+bool BatchForwarder::HasBacklog() const {
+  constexpr Duration kMinBacklogWait = 1200ms;  // A batch usually waits for up to two steps.
+  const TimePoint now = environment_.GetTime();
+  if (now < limit_end_time_) return true;
+  return !requests_.empty() && now >= requests_.begin()->second.deadline -
+                                          environment_.tuning().request_timeout + kMinBacklogWait;
+}
+
 TimePoint BatchForwarder::Advance() {
   ExpireRequests();
   SubmitBatches();

@@ -36,6 +36,8 @@ class BatchForwarder {
   void ResubmitAll();
   // Submissions go to `relay`, if it is set, instead of the coordinator.
   void set_relay(std::optional<NodeId> relay) { relay_ = relay; }
+  // Whether a batch has waited for several steps, or has lately found the backlog full.
+  bool HasBacklog() const;
   TimePoint Advance();
 
  private:
@@ -87,7 +89,7 @@ class BatchForwarder {
   // A producer that has found the coordinator's backlog full may only replace its answered requests
   // until `limit_end_time_`. Its other batches are refused before they are written to the log.
   absl::flat_hash_map<std::string, size_t> request_limits_;
-  TimePoint limit_end_time_;
+  TimePoint limit_end_time_ = kDistantPast;
   // Each submit_time other than kDistantFuture, with its request's id. Scanning all requests for
   // each segment took a twelfth of a busy gateway's event loop (journal/one-machine-limits.md).
   std::set<std::pair<TimePoint, uint64_t>> submit_times_;

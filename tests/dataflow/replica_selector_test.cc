@@ -9,7 +9,7 @@ namespace {
 
 class ReplicaSelectorTest : public testing::Test {
  protected:
-  ReplicaSelectorTest() { selector_.set_view(runtime::ServerSet("\x0f")); }
+  ReplicaSelectorTest() { selector_.set_view(runtime::ServerSet("\x0f")); selector_.set_may_use_spare_nodes(true); }
 
   std::optional<NodeId> ChooseNode(const runtime::ServerSet& excluded = {}) const {
     return selector_.ChooseNode(route_, excluded, 10ms);
@@ -82,6 +82,9 @@ TEST_F(ReplicaSelectorTest, UsesASpareNodeOnlyIfItIsFaster) {
   RecordCall(NodeId(1), 4ms);
   RecordCall(NodeId(2), 2ms);
   EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(2));
+  selector_.set_may_use_spare_nodes(false);
+  EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(0));
+  selector_.set_may_use_spare_nodes(true);
   for (int count = 0; count < 10; ++count) RecordCall(NodeId(2), 5ms);
   EXPECT_EQ(selector_.ChooseNode(route, {}, 10ms), NodeId(0));
 }
