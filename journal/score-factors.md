@@ -17,7 +17,7 @@ One variant did nothing, and measured -0.2 and +0.1 ms. The code was not kept.
 | B | 223 | 2 or 3 | 25,000 and 20,000 | 31 ms | 7.3% |
 | C | 223 | 2 or 3 | 45,000 and 5,000 | 39 ms | 22% |
 
-All had 40 partitions, 16 three-core gateways and 16 load machines. Five or six gateways lost over 40% of a core to their hosts. Half of the variants were harmful, so the last two columns describe no real build.
+All had 40 partitions, 16 three-core gateways and 16 load machines. Four to seven gateways lost over 40% of a core to their hosts. Half of the variants were harmful, so the last two columns describe no real build.
 
 ## Effects
 
@@ -50,7 +50,7 @@ Cells give the change of the mean latency in ms, with a **standard error of 0.5*
   [three scorers](large-steps.md) had raised the p50. With 3 or 4 scorers the gain should be smaller than in B, and was not measured. Nor was the cost for training, which kept up in both runs.
 - Polling takes 0.6 of a core, and lowered the steal time by a fifth. Earlier single runs had shown [no gain](star-routing.md#the-gateways-cost). A second thread that polled cost more than both gained.
 - On one core, a computing server delayed a relay process's slowest 1% by 4.5 ms, and by 1 ms if it yielded. That did not show on machines.
-- In rotation over 64 connections, the acknowledgement of a reply is a packet of its own once the connection idles for 40 ms. ACKNOWLEDGEMENTS On machines, whose replies took longer, reuse saved only 1% to 2% of a gateway's received packets.
+- In rotation over 64 connections, the acknowledgement of a reply is a packet of its own once the connection idles for 40 ms. On loopback, those were 700 of the 1,470 packets a second that a gateway got from its clients. On machines, whose replies took longer, reuse saved only 1% to 2% of a gateway's received packets.
 
 ## Two collapses above 1x
 
@@ -70,6 +70,9 @@ build/bin/simulate_load --load 4 --row-scale 24 --training-load 0.1 --warmup-sec
 
 With `--visit-ns 10 --noise noisy`, where nothing saturates, one seed had 2.8% misses before and 3.2% after, which is within that simulation's noise.
 
+**The first version starved training.** Scores go first on a server, so saturated trainers lost most of their time to them, and `CommitGapSeedsTest.ScorerPaused` never drained its backlog in at least 6 of 12 seeds.
+Leaving out the trainers on which scores queue cured one of three. So a gateway also uses no trainer while one of its batches has waited 1.2 s or found the backlog full. The runs above lack both rules.
+
 **A slow gateway stayed in its overload.** An overloaded gateway never forwarded. At 2x, one whose host stole 1.5 cores stopped forwarding after 4 s, and refused most scores for the remaining 104. It now forwards if
 its passes stay above the latency at which admission aims, since its load is then not the cause. `GatewayThatItsSlowHostOverloadsForwards` had 72% refusals before, and has none.
 
@@ -82,12 +85,12 @@ A score needs four round trips of 2 ms and under 0.1 ms of computation: **8 ms**
 | The three hops' first replies | 5.4 | Nothing: these are round trips |
 | From there to the median replies | 1.6 | Fewer packets; a gateway's network path handles them one at a time |
 | From there to the last replies | 4.4 | Quieter servers. Duplicates and earlier hedges cost as much as they save. |
-| The wait for a pass | About 3.5 | More passes, which cost more than that |
-| The client's round trip, and its tick | About 3 | Nothing |
+| The wait for a pass | About 3.5, estimated | More passes, which cost more than that |
+| The client's round trip, and its tick | About 3, estimated | Nothing |
 
 - **A gateway or load machine on a busy host adds about 3 ms to each crossing.** In run A, the slow gateways' scores took 10 ms longer than the fast ones' although they forwarded nearly all, with four crossings. The four
   worst load machines added 6.4 ms, with two. Misses ran from 1% on the best gateway to 22% on the worst, and from 4.6% on the best load machine to 19% on the worst. A client's connection must cross both, so
   **with evenly spread requests on such hosts we see no design that passes gate 1**. Only a client that [avoids slow gateways](client-hedging.md) can.
 - Half of the hops that took over 12 ms had spent over half of that time before their median reply, so no hedge to a server could have helped.
 - The version read ended last in none of 567 micro-batches that took over 28 ms. But 16% of those started their pass late, probably again after a commit that the read had found first.
-- Behind a queue that all gateways share, one that has detected the overload shrinks its limit until it admits almost nothing, while the others refuse nothing. At 4x, one served 10% of its requests and another all. That is not fixed.
+- Behind a queue that all gateways share, one that has detected the overload shrinks its limit until it admits almost nothing, while the others refuse nothing. At 4x, one served 10% of its requests and another all, probably for that reason. That is not fixed.

@@ -53,8 +53,10 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     if (candidate_count != 0 && (candidate_count == active_count || rank == preferred_count)) break;
     const NodeId node = route.nodes[rank];
     if (excluded.Contains(node) || !IsInView(node)) continue;
-    // Scores go first on a server, so a standing queue of them would starve a spare node's training.
-    if (candidate_count != 0 && rank >= route.preferred_count + failed_count && is_busy(node)) continue;
+    // Scores go first on a server, so a standing queue of them would starve a spare node's
+    // training.
+    if (candidate_count != 0 && rank >= route.preferred_count + failed_count && is_busy(node))
+      continue;
     const NodeState& state = nodes_[node];
     const Duration wait = detector_.GetWaitDuration(node);
     const bool is_late = IsLate(node, max_wait);

@@ -20,8 +20,8 @@ class ReplicaSelector {
   // No server outside `view` is chosen.
   void set_view(runtime::ServerSet view) { view_ = std::move(view); }
 
-  // If false, only a failed node adds a candidate. A gateway's spare nodes are trainers, which scores
-  // must not slow while training is behind.
+  // If false, only a failed node adds a candidate. A gateway's spare nodes are trainers, which
+  // scores must not slow while training is behind.
   void set_may_use_spare_nodes(bool may_use) { may_use_spare_nodes_ = may_use; }
 
   // Another node has found `servers` late.

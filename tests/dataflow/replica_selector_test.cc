@@ -9,7 +9,10 @@ namespace {
 
 class ReplicaSelectorTest : public testing::Test {
  protected:
-  ReplicaSelectorTest() { selector_.set_view(runtime::ServerSet("\x0f")); selector_.set_may_use_spare_nodes(true); }
+  ReplicaSelectorTest() {
+    selector_.set_view(runtime::ServerSet("\x0f"));
+    selector_.set_may_use_spare_nodes(true);
+  }
 
   std::optional<NodeId> ChooseNode(const runtime::ServerSet& excluded = {}) const {
     return selector_.ChooseNode(route_, excluded, 10ms);
