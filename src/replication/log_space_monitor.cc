@@ -66,7 +66,8 @@ void LogSpaceMonitor::Advance(uint64_t retention_limit, uint64_t memory_bytes) {
         next_measurement_time_ = environment_.GetTime() + kMeasurementInterval;
         if (!usage.ok())
           return environment_.Log(runtime::Severity::kWarning, GetMessage(usage.status()));
-        is_log_large_ = usage->log_bytes > kLargeShare * (usage->log_bytes + usage->free_bytes) ||
+        const double usable_bytes = static_cast<double>(usage->log_bytes) + usage->free_bytes;
+        is_log_large_ = usage->log_bytes > kLargeShare * usable_bytes ||
                         memory_bytes > kLargeShare * max_memory_bytes_;
         const wire::Heartbeat::LogSpace space =
             std::max(ClassifyUsage(*usage, retention_limit),
