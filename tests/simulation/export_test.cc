@@ -130,8 +130,11 @@ TEST(ExportTest, ContinuesOnAReplicaThatCaughtUpFromDeltas) {
   });
 }
 
+// With its default size, the delta log covers some of these pauses.
 TEST(ExportTest, ContinuesAfterEveryReplicaHasCaughtUpFromASnapshot) {
-  RunScenario({.replica_count = 2}, [](Simulation& run) {
+  const ClusterOptions options{.replica_count = 2,
+                               .tuning = {.storage = {.min_delta_log_bytes = 0}}};
+  RunScenario(options, [](Simulation& run) {
     const wire::ExportReply start = CallExport(run, {}).value();
     int copy_count = 0;
     run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
