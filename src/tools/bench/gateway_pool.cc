@@ -13,7 +13,7 @@ constexpr Duration kReconnectInterval = 100ms;
 // reach the gateway's idle timeout together, and their new handshakes would delay scores.
 constexpr Duration kMaxIdleDuration = 5s;
 // The gateway answers it without the cluster. Any status shows that the gateway is running.
-constexpr std::string_view kProbePath = "/v1/model";
+constexpr std::string_view kProbePath = "/v2";
 
 std::string_view GetFailureCode(const HttpResponse& response) {
   if (response.status_code == 200) return {};
