@@ -11,4 +11,5 @@ Found by a model that let the simulation draw its healthy servers from all repli
 **Attempt.** With every server writing each checkpoint, scores returned although five of a group's six disks hung. It was not kept, because `HalfPowerLossTest` then failed for three of its eight seeds.
 Of 48 seeds, 6 had over 20 refused scores with the change and 4 without, so the change may only have shifted the schedules. Its effect on the latency of real scorers was not measured.
 
-**Test.** `KnownIssueTest.RestartOfAGroupBesideHungCheckpointDisksStopsScores` expects the outage.
+**Test.** `KnownIssueTest.RestartOfAGroupBesideHungCheckpointDisksStopsScores` expects the outage after a downtime of 4 s.
+After 100 ms, the other group still holds the states for a partial replay, and `QuickRestartOfAGroupBesideHungCheckpointDisksRecovers` expects service.

@@ -39,6 +39,25 @@ TEST(SliceSchedulerTest, LongTrainingSliceCountsAsSeveral) {
   EXPECT_EQ(std::ranges::count(RecordSlices(0s, 0s, "st", 410, 10ms), 't'), 10);
 }
 
+TEST(SliceSchedulerTest, LongLiveSliceIsNotCharged) {
+  EXPECT_EQ(RecordSlices(0s, 0s, "st", 410, 300us, 10ms), RecordSlices(0s, 0s, "st", 410));
+}
+
+TEST(SliceSchedulerTest, LongTrainingSlicesGetAtMostAFifthOfTheTimeBesideLongLiveSlices) {
+  for (const Duration live_duration : {1ms, 2ms, 5ms, 10ms}) {
+    SCOPED_TRACE(live_duration / 1ms);
+    // Runs ten periods of one training slice and live slices of four times its duration.
+    const auto count_training_slices = [&](Duration duration) {
+      const size_t slice_count = 10 * (1 + 4 * duration / live_duration);
+      return std::ranges::count(RecordSlices(0s, 0s, "st", slice_count, duration, live_duration),
+                                't');
+    };
+    EXPECT_EQ(count_training_slices(10ms), 10);
+    // The cap on the preemption credit can leave longer slices a smaller share.
+    EXPECT_LE(count_training_slices(40ms), 10);
+  }
+}
+
 TEST(SliceSchedulerTest, PreemptionOfAllSlicesLeavesTrainingItsShare) {
   EXPECT_EQ(std::ranges::count(RecordSlices(0s, 0s, "st", 410, 10ms, 10ms), 't'), 82);
   EXPECT_LT(std::ranges::count(RecordSlices(0s, 0s, "st", 410, 40ms, 1ms), 't'), 5);

@@ -47,36 +47,52 @@ TEST(LastingFaultTest, ReplayRestartsIfTheOnlyConnectedMemberIsAheadOfIt) {
   });
 }
 
-// A replay needs every partition's checkpoint, also of a group that has missed no step. This test
-// expects that known issue, and fails once scores are served.
+// Hangs the checkpoint disks of partition 0, and restarts partition 1 after `downtime`. Returns the
+// counters of the period from 10 to 25 s after that.
+auto RestartGroupBesideHungCheckpointDisks(Simulation& run, Duration downtime) {
+  const runtime::Topology& topology = run.cluster.topology();
+  run.scheduler.RunFor(8s);
+  runtime::ServerSet holders;
+  run.cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
+    if (!message.server_status().storage().checkpoints().empty()) holders.Insert(sender);
+    return true;
+  });
+  run.scheduler.RunFor(200ms);
+  run.cluster.set_interceptor(nullptr);
+  const std::vector<NodeId> hung_servers = holders.ListGroupMembers(topology, PartitionId(0));
+  EXPECT_LT(hung_servers.size(), 6);
+  for (const NodeId server : hung_servers) {
+    Machine& machine = run.cluster.GetMachine(server);
+    machine.read_resume_time = machine.write_resume_time = run.scheduler.now() + 30s;
+  }
+  for (const NodeId server : topology.ListGroupMembers(PartitionId(1))) {
+    run.cluster.Kill(server, Crash::kProcess, downtime);
+  }
+  run.scheduler.RunFor(10s);
+  run.clients.TakeCounters();
+  run.scheduler.RunFor(15s);
+  return run.clients.TakeCounters();
+}
+
+// The other group still holds the states that a partial replay reads, so it needs no checkpoint.
+TEST(LastingFaultTest, QuickRestartOfAGroupBesideHungCheckpointDisksRecovers) {
+  const auto run_scenario = [](Simulation& run) {
+    const auto counters = RestartGroupBesideHungCheckpointDisks(run, 100ms);
+    EXPECT_GT(counters.served_score_count, 0);
+    EXPECT_EQ(counters.refused_score_count, 0);
+    EXPECT_GT(counters.acknowledged_batch_count, 0);
+  };
+  RunScenario({.replica_count = 6}, run_scenario, 4);
+}
+
+// After 4 s the other group has dropped those states, and a full replay needs every partition's
+// checkpoint. This test expects that known issue, and fails once scores are served.
 TEST(KnownIssueTest, RestartOfAGroupBesideHungCheckpointDisksStopsScores) {
   // In about one of six seeds, a new writer stores the checkpoint just before the recovery starts.
   bool has_outage = false;
   const auto run_scenario = [&](Simulation& run) {
     if (has_outage) return;
-    const runtime::Topology& topology = run.cluster.topology();
-    run.scheduler.RunFor(8s);
-    runtime::ServerSet holders;
-    run.cluster.set_interceptor([&](NodeId sender, NodeId, wire::Envelope& message) {
-      if (!message.server_status().storage().checkpoints().empty()) holders.Insert(sender);
-      return true;
-    });
-    run.scheduler.RunFor(200ms);
-    run.cluster.set_interceptor(nullptr);
-    const std::vector<NodeId> hung_servers = holders.ListGroupMembers(topology, PartitionId(0));
-    ASSERT_LT(hung_servers.size(), 6);
-    for (const NodeId server : hung_servers) {
-      Machine& machine = run.cluster.GetMachine(server);
-      machine.read_resume_time = machine.write_resume_time = run.scheduler.now() + 30s;
-    }
-    // By their return, the other group has dropped the states that a partial replay would read.
-    for (const NodeId server : topology.ListGroupMembers(PartitionId(1))) {
-      run.cluster.Kill(server, Crash::kProcess, 4s);
-    }
-    run.scheduler.RunFor(10s);
-    run.clients.TakeCounters();
-    run.scheduler.RunFor(15s);
-    has_outage = run.clients.TakeCounters().served_score_count == 0;
+    has_outage = RestartGroupBesideHungCheckpointDisks(run, 4s).served_score_count == 0;
   };
   RunScenario({.replica_count = 6}, run_scenario, 4);
   EXPECT_TRUE(has_outage);

@@ -1,6 +1,7 @@
 // One batch that needs much time or memory is applied or rejected, and scores stay fresh meanwhile.
 #include <set>
 
+#include "runtime/guards.h"
 #include "tests/simulation/admin_client.h"
 #include "tests/simulation/scenario.h"
 
@@ -180,6 +181,32 @@ TEST_P(LongBatchTest, ActiveNeuronsCountTowardTheWorkBudget) {
   run_->history.AllowAnyRejection();
   EXPECT_EQ(SendBatches({MakeBatch(2000), MakeBatch(100)}).rejected_batch_count, 1);
   EXPECT_EQ(GetAppliedRowCount(), 100);
+}
+
+// The applied batches stay within the feed limit, because the reference does not have it.
+TEST_P(LongBatchTest, BatchOverTheWorkLimitDoesNotRefillTheBucket) {
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/100),
+               {.steps = {.max_batch_visit_count = 100'000}});
+  AdminClient admin(*run_);
+  wire::AdminRequest request = MakeAdminRequest(wire::AdminRequest::SET_RUN_LIMITS);
+  request.set_feed_burst_rows(8);
+  request.set_feed_interval_rows(400);
+  admin.Commit(request);
+  const auto get_usage = [&] {
+    return runtime::ReadFeedUsage(run_->cluster.decision().record().feed_usage());
+  };
+  const auto send_negative_rows = [&](uint32_t row_count) {
+    runtime::TrainRequest batch = MakeBatch(row_count);
+    batch.labels.assign(row_count, '\0');
+    return SendBatches({batch});
+  };
+  SendBatches({MakeBatch(6)});
+  const model::FeedUsage usage = get_usage();
+  ASSERT_GT(usage.excess_error, 0);
+  EXPECT_EQ(send_negative_rows(2000).rejected_batch_count, 1);
+  EXPECT_EQ(get_usage(), usage);
+  EXPECT_EQ(send_negative_rows(2).acknowledged_batch_count, 1);
+  EXPECT_LT(get_usage().excess_error, usage.excess_error);
 }
 
 TEST_P(LongBatchTest, BatchOverTheMemoryBudgetIsRejected) {
