@@ -72,6 +72,7 @@ With `--visit-ns 10 --noise noisy`, where nothing saturates, one seed had 2.8% m
 
 **The first version starved training.** Scores go first on a server, so saturated trainers lost most of their time to them, and `CommitGapSeedsTest.ScorerPaused` never drained its backlog in at least 6 of 12 seeds.
 Leaving out the trainers on which scores queue cured one of three. So a gateway also uses no trainer while one of its batches has waited 1.2 s or found the backlog full. The runs above lack both rules.
+With all of them and the two trainers, both seeds had 0.4% misses. **When training is behind, scores still saturate the scorers as before.**
 
 **A slow gateway stayed in its overload.** An overloaded gateway never forwarded. At 2x, one whose host stole 1.5 cores stopped forwarding after 4 s, and refused most scores for the remaining 104. It now forwards if
 its passes stay above the latency at which admission aims, since its load is then not the cause. `GatewayThatItsSlowHostOverloadsForwards` had 72% refusals before, and has none.
