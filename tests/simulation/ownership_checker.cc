@@ -51,12 +51,13 @@ void OwnershipChecker::OnSend(NodeId sender, std::span<const NodeId> /*receivers
 
 void OwnershipChecker::CheckPrepare(const wire::Prepare& prepare) {
   runtime::ServerSet& owners = attempts_[prepare.attempt()].owners;
-  std::vector<NodeId> group_owners(prepare.members().begin(),
-                                   prepare.members().begin() + prepare.owner_count());
-  const std::vector<NodeId> known_owners =
-      owners.ListGroupMembers(topology_, topology_.GetPartition(group_owners.front()));
-  // A leader may pass on an old Prepare after one of its owners has been removed.
-  std::erase_if(group_owners, [this](NodeId owner) { return !topology_.IsMember(owner); });
+  const std::vector<NodeId> group_owners(prepare.members().begin(),
+                                         prepare.members().begin() + prepare.owner_count());
+  // Removed servers count too: a leader may forward an old Prepare that names one as an owner.
+  std::vector<NodeId> known_owners = owners.ListServers();
+  std::erase_if(known_owners, [&](NodeId owner) {
+    return topology_.GetPartition(owner) != topology_.GetPartition(group_owners.front());
+  });
   scheduler_.Expect(known_owners.empty() || std::ranges::is_permutation(known_owners, group_owners),
                     "attempt {}.{} has two sets of owners", prepare.attempt().epoch(),
                     prepare.attempt().number());

@@ -272,8 +272,7 @@ RunResult RunSeed(uint64_t seed, const RunOptions& options) {
   simulation.ExpectProgress();
   if (scheduler.random().DrawBool(0.25)) ExpectTrimmedLogs(simulation);
   std::optional<Duration> partial_fault_outage;
-  // A repair could move one of the servers that the partial faults leave healthy.
-  if (options.has_partial_faults && !faults.has_latent_damage() && cluster.repair_delay == 0s) {
+  if (options.has_partial_faults && !faults.has_latent_damage()) {
     const TimePoint fault_end_time(fault_duration + FaultInjector::kMaxFaultDuration);
     scheduler.RunFor(std::max<Duration>(0s, fault_end_time - scheduler.now()));
     simulation.ExpectHealth();
