@@ -90,6 +90,20 @@ The closed loop of [large-steps.md](large-steps.md#calibration) with `--noise no
 
 In the slow runs of that last row, a group's few survivors got all of its passes while they also served its returning members.
 
+Change 3 costs time where a step cannot go on without the stalled server. With six pauses and kills among 64 simulated groups of two, the longest commit gap rose from 359 to 506 ms. In groups of three it fell from 238 to 188.
+
+24 saturated processes, to which changes 1 to 3 do not apply, ran on four cores of a machine at a load over 100. In three runs they kept 0.92 to 1.06 of their rate beside a slow server, and 0.93 to 1.07 with pauses of 2 s.
+With frequent pauses of 300 ms they kept **0.76, 0.87 and 0.77**, where the aim is 0.85 and 1fa192af had 0.90 to 0.95 on an idle machine.
+
+### Random seeds that miss the liveness check
+
+No promise was broken in these, and they were left as they are.
+
+| Seeds of `simulate --admin` | Cause |
+|---|---|
+| 410047 and 410107, of 120 with `--noise always` on a9c98786 | Stalled controllers changed the coordinator during a partial partition. Scores were then refused briefly, for a recovery or for a version's age |
+| 440038, with `--noise faults` on a draft of these changes | A batch took 6 s on the only server, whose CPU was slowed 512 times, and a new coordinator started it again. Other producers waited for over 5 s |
+
 ## Roofline
 
 For 400 one-core servers and a step of 74,000 rows, from the steps above in which only the first stage routed:
