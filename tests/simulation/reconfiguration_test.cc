@@ -145,6 +145,43 @@ TEST(RepairTest, ZoneThatIsCutOffStartsNoRepair) {
                     });
 }
 
+// The choice of a donor ignores the disks. This test expects that known issue, and fails once the
+// donor's group serves after its restart, as it does without repairs.
+TEST(KnownIssueTest, RepairMovesTheOnlyServerWithAWorkingDisk) {
+  for (const Duration repair_delay : {0s, 2s}) {
+    const auto run_scenario = [&](Simulation& run) {
+      const runtime::Topology& topology = run.cluster.topology();
+      // The move must precede the next checkpoint, whose copies it would wait for.
+      const auto has_checkpoint = [&] {
+        return run.cluster.decision().record().checkpoint().version() != 0;
+      };
+      ASSERT_TRUE(run.scheduler.RunUntil(has_checkpoint, 30s));
+      run.scheduler.RunFor(1s);
+      std::vector<NodeId> hung_servers = topology.ListGroupMembers(PartitionId(1));
+      hung_servers.erase(hung_servers.begin() + 2);  // The zones make this one the donor.
+      for (const NodeId server : hung_servers) {
+        Machine& machine = run.cluster.GetMachine(server);
+        machine.read_resume_time = machine.write_resume_time = run.scheduler.now() + 20s;
+      }
+      run.cluster.Kill(topology.ListGroupMembers(PartitionId(0))[1], Crash::kPower, 20s);
+      run.scheduler.RunFor(8s);
+      for (const NodeId server : topology.ListGroupMembers(PartitionId(1))) {
+        run.cluster.Kill(server, Crash::kProcess, 100ms);
+      }
+      run.scheduler.RunFor(8s);
+      run.clients.TakeCounters();
+      run.scheduler.RunFor(3s);
+      EXPECT_EQ(run.clients.TakeCounters().served_score_count == 0, repair_delay != 0s);
+    };
+    RunScenario({.zone_count = 6,
+                 .checkpoint_interval = 15s,
+                 .max_added_node_count = 10,
+                 .repair_delay = repair_delay,
+                 .replica_counts = {3, 4}},
+                run_scenario, 1);
+  }
+}
+
 class RandomNodeChangesTest : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomNodeChangesTest, testing::Range<uint64_t>(1, 41, 5));
 

@@ -241,3 +241,15 @@ def test_verify_accepts_generated_rows_from_before_and_after_an_addition(start_c
     add_fields(cluster)
     cluster.run_bench(duration=1)
     assert cluster.verify_histories().returncode == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the cluster does not know the label's name"
+)
+def test_name_of_the_label_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    path = tmp_path / "rows.csv"
+    path.write_text("customer,amount,fraud\nc1,5,0\nc2,7,1\n")
+    cluster.run_client("train", path, label="fraud")
+    if add_field(cluster.get_gateway(), "fraud").status_code == 200:
+        pytest.fail("the label column of a trained file became a field")
