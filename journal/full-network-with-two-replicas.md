@@ -19,6 +19,7 @@ d2b9746e ran **once**, with 36 + 20 + 8 partitions, 16 gateways and 5 controller
 | 300 s, with both pauses | 25 / 65 | 3.3%; 0 | 24% | 0.67 s | 0.52 s | 1 |
 
 **It does not hold gate 1.** Only 4 of the 30 consecutive windows were within 1%, and their median was 2.3%. Otherwise it held the load, and discarded no attempt.
+`verify` passed on 8.1 million scores and 13 million training rows, and so did gate 5, with a log loss of 0.0969 against 0.0973.
 Scores took about as long as the stand-in's on 400 servers, and steps less than half as long, with half the rows. The hosts differed.
 
 ## Where the time goes

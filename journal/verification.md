@@ -155,6 +155,8 @@ Rows use a small share of them.
 | A hash table of the used neurons' records, in 64 segments | **Chosen.** It took 24.3 GB with a cache of 16 GiB, and 1,310 CPU s without the first digest. The default cache is now 12 GiB. |
 | That table for every network | On the stand-in, the profile suggested about 12% more time, for the branches of probing. So a network whose records fit a quarter of the cache gets a slot for each neuron, through another hash multiplier. One run side by side then gave 97 us a row against 94 before. |
 
+With the defaults, those histories then passed in 20.3 GB and 4,860 CPU s. The [run with two replicas](full-network-with-two-replicas.md), with 21 million rows, took 25.7 GB and 6,520 CPU s.
+
 Threads insert during a step, and hold pointers to records. So a full table starts a second array, and the arrays are merged between steps.
 
 **The replay is no faster.** On four threads it keeps 86% to 93% of the cores busy, at 95 to 140 us a row, and its profile is as flat as in the third round. The first digest takes 21 ns for each connection, or 3,300 CPU s at full size.
