@@ -149,3 +149,10 @@ Both compare variants within one run, so 223 servers are enough. With 37 other m
 3. Does a cluster of 1,000 machines start and hold 1x, and does it carry more than 400? It has never run. 940 server processes do not fit one machine's memory.
 
 The first two use 400 servers. The cluster then grows to 1,000 machines, which costs less than starting those anew.
+
+## The question for the eighth run
+
+In the seventh run, training alone reached only 65,000 rows a second, and steps waited mostly for the last stage. Up to three of a group's ten trainers were suspended there for a low weight, and their neighbours had twice the work.
+That rule was never measured in groups large enough for it to apply. Does it shorten or lengthen a step, and does routing on half of the trainers still gain on 400 servers?
+
+The rule needs five trainers in a group, so this takes 400 servers again, but only 8 gateways and 8 load machines, and two minutes of training.
