@@ -142,8 +142,13 @@ void AddIngestCommand(CLI::App& app) {
   command.add_option("--topic", options.topic, "Topic of the transactions")->required();
   AddLabelOptions(command, options.table)->description("Key that holds the label");
   command.get_option("--negative")->description("Label value that means 0; may be repeated");
-  command.add_option("--weight-field,--weight-column", options.table.weight_column,
-                     "Key with the factor of each row's loss (default: 1)");
+  CLI::Option* weight_field =
+      command.add_option("--weight-field,--weight-column", options.table.weight_column,
+                         "Key with the factor of each row's loss (default: 1)");
+  command
+      .add_flag("--no-weight-field,--no-weight-column", options.omits_weight_field,
+                "Do not use the weight field of an earlier run")
+      ->excludes(weight_field);
   command.add_option("--time-field", options.time_field,
                      "Key of the event time (default: the Kafka timestamp)");
   command.add_flag("--exact-times", options.table.has_exact_times,

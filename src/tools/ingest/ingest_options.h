@@ -47,6 +47,7 @@ struct IngestOptions {
   TableOptions table;      // Only the label and the number formats are set.
   std::string time_field;  // If empty, the event time is the Kafka timestamp.
   std::string score_field;
+  bool omits_weight_field = false;  // Whether a stream that had a weight field may lack one.
 
   std::string labels_topic;
   std::string id_field;

@@ -12,14 +12,16 @@
 
 namespace neurocut::tools::ingest {
 
-std::string StreamBatch::MakeRequestBody(const std::string& producer_id) const {
+std::string StreamBatch::MakeRequestBody(const std::string& producer_id,
+                                         std::string_view weight_field) const {
   // With max_step_rows 1, pipelined batches of a partition never share a step.
   std::string body =
       fmt::format(R"({{"producer_id":"{}","sequence":{},"last_sequence":{},"no_rollback_after":{},)"
                   R"("max_step_rows":1,)",
                   producer_id, segment.offsets.begin, segment.offsets.end - 1, no_rollback_after);
   if (!read_mark.empty()) {
-    const std::string metadata(ViewBytes(std::array{read_mark}));
+    std::string metadata(ViewBytes(std::array{read_mark}));
+    metadata += weight_field.substr(0, kMaxStoredWeightFieldBytes);
     body += fmt::format(R"("producer_metadata":"{}",)", absl::BytesToHexString(metadata));
   }
   body += R"("transactions":[)";

@@ -88,6 +88,22 @@ Status StreamRecord::CheckBrokerCluster() {
   return OkStatus();
 }
 
+Status StreamRecord::CheckWeightField() {
+  if (!options_.table.weight_column.empty() || options_.omits_weight_field) return OkStatus();
+  ASSIGN_OR_RETURN(const int32_t partition_count, brokers_.FetchPartitionCount(options_.topic));
+  for (int32_t index = 0; index < partition_count; ++index) {
+    ASSIGN_OR_RETURN(const ProducerDescription producer, FetchProducer(GetProducerId(index, 0)));
+    if (producer.metadata.size() <= sizeof(ReadMark)) continue;
+    const std::string weight_field = producer.metadata.substr(sizeof(ReadMark));
+    return MakeError(StatusCode::kInvalidArgument,
+                     "partition {} of the stream {} was last learned with --weight-field {}{}. "
+                     "Give that option again, or --no-weight-field to learn with the weight 1",
+                     index, options_.stream_name, api::QuoteExcerpt(weight_field),
+                     weight_field.size() == kMaxStoredWeightFieldBytes ? "..." : "");
+  }
+  return OkStatus();
+}
+
 StatusOr<bool> StreamRecord::CheckPartitionIdentity(const TopicPartition& partition) {
   const std::string producer_id =
       fmt::format("kafka:{}:{}{}:first", options_.stream_name,
@@ -122,7 +138,7 @@ StatusOr<bool> StreamRecord::CheckPartitionIdentity(const TopicPartition& partit
 Status StreamRecord::CheckLearnedMessages(int32_t partition_index) {
   ASSIGN_OR_RETURN(const ProducerDescription producer,
                    FetchProducer(GetProducerId(partition_index, 0)));
-  if (producer.metadata.size() != sizeof(ReadMark)) return OkStatus();
+  if (producer.metadata.size() < sizeof(ReadMark)) return OkStatus();
   return CheckReadMark({options_.topic, partition_index},
                        ByteReader(producer.metadata).ReadValue<ReadMark>(),
                        ConvertRanges(producer.ranges).back().end);

@@ -5,7 +5,8 @@
 //   kafka:NAME:P:first           Its metadata identifies the partition by an early message.
 //   kafka:NAME:labels:P:first    The same for a partition of the labels topic.
 //   kafka:NAME:P                 Generation 0: the offsets are its sequences. Its metadata is the
-//                                ReadMark of its highest batch.
+//                                ReadMark of its highest batch, followed by the first
+//                                kMaxStoredWeightFieldBytes of that batch's weight field, if any.
 //   kafka:NAME:P:G               Generation G: offsets that rollbacks have undone in all before it.
 #pragma once
 
@@ -14,11 +15,15 @@
 #include <string>
 #include <vector>
 
+#include "runtime/producer_metadata.h"
 #include "tools/client/blocking_client.h"
 #include "tools/file_training/cluster_queries.h"
 #include "tools/ingest/read_mark.h"
 
 namespace neurocut::tools::ingest {
+
+inline constexpr size_t kMaxStoredWeightFieldBytes =
+    runtime::kMaxProducerMetadataBytes - sizeof(ReadMark);
 
 // Consecutive offsets that the model lacks.
 struct Segment {
@@ -53,6 +58,9 @@ class StreamRecord {
 
   // Records a new stream. For a known one, fails if the brokers belong to another cluster.
   Status CheckBrokerCluster();
+  // Fails if a partition was last learned with a weight field, and the options have neither one nor
+  // omits_weight_field.
+  Status CheckWeightField();
   // Fails if `partition` is not the one that the stream began with. Returns false if it has had no
   // message to identify it by.
   StatusOr<bool> CheckPartitionIdentity(const TopicPartition& partition);

@@ -18,16 +18,28 @@ def test_each_row_is_learned_with_its_weight(stream):
     assert "a weight must be" in stream.run_ingest(weight_field="w", exit_status=1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the weight field is not remembered"
-)
-def test_restart_without_the_weight_field_learns_no_unweighted_row(stream):
-    (partition,) = stream.broker.create_topic("payments", 1)
+@pytest.mark.parametrize("weight_field", ["w", "weight_field_that_exceeds_the_producer_metadata"])
+def test_restart_without_the_weight_field_learns_no_unweighted_row(stream, weight_field):
+    first_partition, second_partition = stream.broker.create_topic("payments", 2)
     first_row, second_row = stream.rows.create_rows(2)
+    second_partition.append_values([first_row | {weight_field: 1}])
+    assert "Learned 1 row" in stream.run_ingest(weight_field=weight_field)
+    first_partition.append_values([second_row | {weight_field: 0}])
+    output = stream.run_ingest(exit_status=1)
+    assert f'last learned with --weight-field "{weight_field[:24]}"' in output
+    assert stream.fetch_ranges(0) == []
+    assert "Learned 1 row" in stream.run_ingest(weight_field=weight_field)
+    reply = stream.cluster.get_gateway().score_rows([{"key": second_row["key"]}])
+    assert reply["logits"] == [0]
+
+
+def test_no_weight_field_continues_a_weighted_stream_with_the_weight_1(stream):
+    (partition,) = stream.broker.create_topic("payments", 1)
+    first_row, second_row, third_row = stream.rows.create_rows(3)
     partition.append_values([first_row | {"w": 1}])
     assert "Learned 1 row" in stream.run_ingest(weight_field="w")
     partition.append_values([second_row | {"w": 0}])
-    stream.run_ingest()
-    reply = stream.cluster.get_gateway().score_rows([{"key": second_row["key"]}])
-    if reply["logits"] != [0]:
-        pytest.fail("a row with the weight 0 changed the model")
+    assert "Learned 1 row" in stream.run_ingest(no_weight_field=True)
+    partition.append_values([third_row])
+    assert "Learned 1 row" in stream.run_ingest()
+    stream.check_model()
