@@ -150,9 +150,37 @@ Both compare variants within one run, so 223 servers are enough. With 37 other m
 
 The first two use 400 servers. The cluster then grows to 1,000 machines, which costs less than starting those anew.
 
+## Seventh run
+
+ba347910, with 23 one-core load machines. [docs/performance.md](../docs/performance.md#400-servers) has the loads and the faults, and [where-the-time-goes.md](where-the-time-goes.md#after-the-changes) the phases.
+
+- **1x failed gate 1 in all 30 consecutive windows,** with 1.4% to 6.3% of late scores. So we did not run the other two of the three runs.
+- **The hosts of gateways and load machines decide it.** The five gateways with 17% to 23% of steal time had 6.4% to 12% of late scores, and the other eleven 1.1% to 2.7%. The load machines saw 2.2% to 14%.
+  The gateways' own traces had 0.75%.
+- **Hedging in the client removes the gateways' part, and not its own.** In 15 s, 13 of the 23 load machines had at most 0.4% of late scores, but one had 26%. Together they had 2.0%.
+- **Training alone reached 65,000 rows a second, less than in the second and fourth runs.** It no longer collapsed: no server was removed and no attempt discarded, where the fifth run fell to 16,000.
+- **4x still collapses.** 44% of the scores were refused, and the gateways forwarded almost none.
+- Losing half of the servers refused no score, where fbbaf70 refused 18,066 at twice this load. But the status briefly counted only 106 of the 221 running nodes as healthy, and acknowledgements took up to 9 s.
+
+**The cluster could not grow:** no more than 500 machines were to be had. So the third question is open. The largest runs are these 444 machines, and [a simulation of 940 servers](scale.md).
+
 ## The question for the eighth run
 
 In the seventh run, training alone reached only 65,000 rows a second, and steps waited mostly for the last stage. Up to three of a group's ten trainers were suspended there for a low weight, and their neighbours had twice the work.
 That rule was never measured in groups large enough for it to apply. Does it shorten or lengthen a step, and does routing on half of the trainers still gain on 400 servers?
 
 The rule needs five trainers in a group, so this takes 400 servers again, but only 8 gateways and 8 load machines, and two minutes of training.
+
+## Eighth run
+
+A temporary patch on 95c3e9c8 fixed steps at 49,500 rows, and changed the variant every second step, for 150 s of an overload. On average, 40 of about 270 trainers had a low weight. Times are means in ms, without the commit.
+
+| Routers | Trainers with a low weight | Steps | Passes | Preparation | Both, with the standard error |
+|---|---|---|---|---|---|
+| **Half** | **Suspended** | 58 | 335 | 188 | **523 ± 12** |
+| Half | Train | 58 | 324 | 212 | 536 ± 10 |
+| All | Suspended | 56 | 389 | 195 | 584 ± 14 |
+| All | Train | 57 | 405 | 235 | 640 ± 18 |
+
+**The suspicion was wrong, and both rules stay.** Half of the routers gain 13%. Suspension gains 6% in the mean, all of it in the preparation, but beside the first rule its gain is within the noise.
+Together they gain 18%, as on 223 servers. The mix of variants trained 81,000 rows a second, and no server was removed. So the seventh run's 65,000 show no regression from these rules; we did not run an older commit on those hosts.

@@ -94,6 +94,44 @@ An idle server uses 8% of its core, and an idle controller 28% of its three. At 
 4. **At 4x, scores queue on a few servers.** With scores alone, the median group's busiest replica made 65% of its visits, and two made 96%. At 4x three servers were at most 20% idle, and the mean one 59%.
    Hedges and duplicated forwarding raise a score's visits to 22,700.
 
+## After the changes
+
+ba347910 has the changes to [scores](score-factors.md) and [steps](slow-hosts-in-steps.md) that followed from this table. It ran on other machines, of which 87 servers and 6 gateways lost over 10% of their time.
+So the tables show where the time goes now, and **not what the changes gained**. 1x ran for 300 s with both pauses, and training alone for 20 s. A cluster of 1,000 machines was not available.
+
+| | 1x | Long tail | Training alone, 160,000 rows offered | Long tail |
+|---|---|---|---|---|
+| **A step: time taken; limit** | **358; 30** for 14,600 rows | | **714; 36** for 48,000 rows | |
+| Rows read | 8 / 15 / 27 | 12 | 11 / 23 / 63 | 40 |
+| Forward, stage 0 | 43 / 66 / 88 | 21 | 90 / 146 / 199 | 52 |
+| Forward, stage 1 | 68 / 98 / 124 | 27 | 148 / 211 / 259 | 48 |
+| Forward, stage 2 | 97 / 154 / 188 | 35 | 214 / 348 / 431 | 83 |
+| Backward, all stages | 121 / 179 / 219 | 40 | 248 / 384 / 471 | 87 |
+| Passes reported | 131 / 189 / 231 | **42** | 269 / 399 / 489 | **90** |
+| Gradients at their owners | 239 / 244 / 265 | 20 | 502 / 515 / 556 | 40 |
+| Deltas at the members | 246 / 257 / 291 | 34 | 515 / 543 / 610 | 67 |
+| Groups prepared | 283 / 312 / 341 | **29** | 578 / 633 / 697 | **64** |
+| Servers' time, %: computing; sending; disk; steal time; waiting for a message | 11; 13; 0; 7; **70** | | 11; 11; 0; 8; **72** | |
+| A step's waits for one node | 154 | | 310 | |
+| Of those: steal time; a slower CPU; more work; a controller or none of these | **78**; 12; 33; 31 | | **174**; 8; **121**; 7 | |
+
+| A score at 1x, in ms | Typical | Slowest |
+|---|---|---|
+| **At the client: time taken; limit** | **23; 8** (p50) | **74; 8** (p99) |
+| The traced band, and its share | Under 30: 93% | From 50: 0.75% |
+| Inside the gateway; forwarded to a peer | 18.5; 47% | 68; 83% |
+| Otherwise, the replies of stage 0 | 2.7 / 3.6 / 4.8 | 13 / 17 / 23 |
+| Stage 1 | 2.6 / 3.4 / 4.2 | 13 / 16 / 20 |
+| Stage 2 | 2.7 / 3.7 | 10 / 14 |
+| The three last replies: in transit; in the server's queue; computing | **10.6**; 0.3; 1.2 | **52.5**; 0.5; 2.5 |
+
+A typical score takes 2.9 times its limit, and a step still 12 times. Where the work stopped, these stand in the way:
+
+- **Scores: the client's and the gateway's own hosts.** Four fifths of the late scores were not late inside their gateway, and most of the others had been forwarded by a slow one. No rule of the cluster reaches those crossings.
+- **Steps: the last stage, and stages that take turns.** In training alone, the last stage's hop took 21 ms at its median reply and 75 at its last. One group there was awaited most often: one of its trainers had 36% of steal time,
+  and another 4.5 times the stage's median visits, since a router has links to only three trainers. Even those two were idle for about 40% of the time, because a stage works only during its part of a step, and nothing overlaps the preparation.
+  More replicas for the last stage and a cut at a deadline are the next things to measure.
+
 ## What the measurements cannot show
 
 - The shares of CPU time cover the whole run, with scores, and not only each step's first 90%. Steps ran without a gap, and their two long tails are 27% of a step at 1x. So even if no work fell into the tails, servers
