@@ -10,6 +10,51 @@ The stand-in ran as 4 x 3 with TLS on otherwise idle virtual machines with 32 Ze
 and in the run queue, the phases of a step and the parts of a score. **Unless stated, a figure is one run of 11 to 14 s without pauses.** Each series had another machine.
 Equal settings differed by 8% in throughput and fivefold in misses, so only large effects are established.
 
+## Where the time goes
+
+d1eed060 ran `bench/main-job 1.25`, which failed gate 1, and then `bench/main-job 1` three times, which passed. The table covers 40 s before the pauses of the first two runs.
+The other two agree with the 1x column within 3 ms. Times are means in ms, from a step's start, and three numbers say when **half / 90% / the last** had finished.
+
+| | 1x | Long tail | 1.25x | Long tail |
+|---|---|---|---|---|
+| **A step: time taken; limit** | **114; 11** for 4,840 rows | | **194; 18** for 9,740 rows | |
+| Rows read | 1 / 2 / 3 | 1 | 3 / 5 / 6 | 1 |
+| Forward, stage 0 | 15 / 20 / 22 | 2 | 25 / 36 / 40 | 4 |
+| Forward, stage 1 | 35 / 44 / 46 | 2 | 59 / 84 / 92 | 8 |
+| Forward, stage 2 | 48 / 60 / 63 | 3 | 81 / 106 / 114 | 8 |
+| Passes reported | 56 / 68 / 71 | 3 | 93 / 116 / 123 | 7 |
+| Gradients at their owners | 75 / 77 / 77 | 0 | 131 / 133 / 134 | 1 |
+| Deltas at the members | 83 / 86 / 87 | 1 | 144 / 150 / 151 | 1 |
+| Groups prepared | 107 / 110 / 110 | 0 | 181 / 190 / 190 | 0 |
+| Committed | 114 | | 194 | |
+| A step's waits for one node | 10 | | 15 | |
+| **The 32 cores over the whole interval, %** | | | | |
+| Computing | 52 | | 62 | |
+| In the kernel: sockets, wake-ups and files | 7 | | 7 | |
+| Waiting for the disk; for the host | 0.3; 0 | | 1; 1 | |
+| Idle | 41 | | 28 | |
+| **A score: typical; slow** | 7; a p99 of 26 | | 13; 35 for the 2.6% over 30 | |
+| Until each hop's first reply | 5.0 | | 9.0; 22.6 | |
+| In the gateway: input, batching, merging and the reply | 1.3 | | 3.1; 9.3 | |
+| Cores of a server of stage 0, 1 and 2, with 3 threads each | 1.2, 1.7, 1.3 | | 1.4, 2.0, 1.7 | |
+| Cores of the gateway's event loop | 0.66 | | 0.67 | |
+
+The limit counts a trained row's [cache misses](shared-work.md#distance-to-the-roofline), 42 us on another CPU, over 32 cores, plus the measured commit and 1 ms of messages. A score's is 27 us of CPU time.
+
+**The machine is busy, and there is no tail.** The last to finish are presumably the servers of stage 1, which have the most work. Idle cores wait for the previous stage or phase: a step's passes start together,
+so they reach each stage as a wave, and the three servers of a later stage can use only nine cores.
+
+The run at 1.25x was the first after the build. Its vCPUs waited 73 s for the host, and those of the others 2 to 4 s. The 40 s above had 0.07% of late scores, and the failing window was not recorded.
+The first run on a new virtual machine was also the worst in two other series. 1.25x was not repeated.
+
+On a contended host, ad5457e3 also ran 1.5x with both pauses: for 100 s with the defaults, and for 60 s with two gateways. They trained 53,000 and 54,000 rows a second, had 43% and 19% of misses in the worst window, and failed both gates.
+
+## What stands in the way
+
+1. **CPU time.** A row costs 5 to 6 times its limit, in a flat profile. 2.5x needs a quarter less of it, and that with every core busy.
+2. **Idle cores.** No setting below used more than 27.6 of the 32.
+3. **The gateway's event loop**, which is 75% to 85% busy at 2x and waits for a core for most of the rest. Allocation is 15% of it, and copies 9%.
+
 ## The cost of a row
 
 Two overloaded runs with different mixes give the servers' CPU time: **0.15 ms for a score, and 0.26 ms for a trained row.** The gateway, the controllers and the load generator take 4 to 5 cores more.
