@@ -74,3 +74,14 @@ Servers are no longer the limit: they have 9% of a typical score's last replies.
 
 The 400 machines' log also had 29 servers removed for broken links within two seconds, in the order of their ids, while one group was slow. A server without a responsive standby is never the end that is removed,
 so each router that reported it went instead. We infer that from the log, and a unit test shows the rule. Now a server with three or more broken links keeps its reporters in the view while it has a standby that is only late.
+
+## The earlier run
+
+e6a0ecc ran 2 billion neurons and 155 billion connections once, on 72 servers of 8 cores and 32 GB. Of the 39 + 22 + 9 partitions, only two had a second replica, so
+almost no request could be hedged. A server held 23.7 GB, the first start took about 90 s, and `verify` passed, in 111 GB of memory.
+
+| Load | Seconds | Admitted scores' p50 / p99, ms | Scores refused | Acknowledgement p99 |
+|---|---|---|---|---|
+| 400 scores a second alone | 10 | 30 / 68 | 0 | |
+| 400 scores and 40,000 rows a second | 135 | 61 / 193 | 0 | 0.9 s |
+| 1x | 60 | 60 / 184 | 74% | 0.7 s |

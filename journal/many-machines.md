@@ -138,7 +138,7 @@ reported lost commits, as designed. Stop every node before wiping any.
 
 The placement has 22, 13 and 5 partitions for the three stages, with 9, 10 or 11, and 14 replicas. Five controllers and 16
 gateways have three cores each. Each row is one run of fbbaf70, in this order on one cluster, and `verify` passed on all.
-That commit lacks [forwarding](../docs/performance.md#slow-gateways) and the present admission control.
+That commit lacks [forwarding](#slow-gateways) and the present admission control.
 
 | Load | Seconds | Score p50 / p99, ms | Worst window's misses | Training rows a second | Acknowledgement p99 | Longest version gap | Failed gates |
 |---|---|---|---|---|---|---|---|
@@ -173,3 +173,36 @@ Each row is one run, without `verify`.
 | 1x | 45 | 22 / 51 | 3.7% | 30,000 |
 | 2x, with both pauses | 60 | 27 / 61 | 6.7% | 21,000 |
 | 100,000 scores a second alone | 15 | 32 / 119 | 11.6% | |
+
+## Faults on 400 servers with fbbaf70
+
+One run of fbbaf70 at 1x, on other machines, had these faults in turn. The servers were drawn at random. About 1% of scores were late between the faults.
+
+| Fault | Worst window's misses | Scores refused or failed | Longest commit gap | Recovery |
+|---|---|---|---|---|
+| A trainer is killed, and returns with an empty disk | 5.5% | 0 | Under 1 s | In the view after 11.5 s, of which loading took 9.9 |
+| The coordinator is killed | 0.8% | 0 | Not recorded | Its etcd member votes 6 s after the restart |
+| A gateway is killed | 1.3% | 44 | Under 1 s | |
+| A fifth of the servers is cut off | 1.4% | 0 | Under 1 s | 2.6% misses while they rejoin |
+| Half of the servers lose power | 26% | 18,066 | 2.1 s | 13% misses while they rejoin, which takes 13 s |
+| All power fails | 100% | All | 22 s | Serving 18.5 s after the restart |
+
+With 400 partitions of one replica, 0.1x had a p50 of 344 ms, and only 430 of 4,000 training rows a second were applied.
+That run ended with batches of unknown outcome, so `verify` failed on it.
+
+## 120 servers
+
+The same kind of machines and 40 partitions, with three replicas each, three two-core controllers and six three-core gateways.
+0.5x on fbbaf70 was stopped after 96 s, with a p50 / p99 of 20 / 65 ms, 8.5% misses in the worst window and an acknowledgement p99 of 0.6 s.
+One gateway had 92% of a core of steal time. At 1x, training reached only 28,000 rows a second.
+
+### Slow gateways
+
+[Forwarding](../docs/protocol.md#passes) (45cdb68) was switched on and off every 4 s, on 120 servers in `shared` mode with 12 gateways and little training.
+In clusters of up to 256 machines the tunnel stalls every machine at once every 2 s. The first figure leaves out the 0.7 s of each period
+with the most misses, and the one in parentheses includes them.
+
+| Scores a second on each gateway | Misses without forwarding | With forwarding | On the slowest gateway |
+|---|---|---|---|
+| 3,125, as at 2x with 16 gateways | 3.3% (5.3%) | 0.13% (1.9%) | From 18% to 0.5% |
+| 6,250, as at 4x | 3.7% (15.2%) | 0.34% (7.6%) | From 43% to 1.1% |

@@ -115,7 +115,19 @@ The third run was far worse than the second, on hosts that were also far worse. 
 
 ## Fourth run
 
-Both builds ran at once, as two clusters on the same 437 machines, and took the load in turn. [docs/performance.md](../docs/performance.md#400-servers) has the table.
+Two commits ran as two clusters on the same machines, and took the load in turn, for 15 s each and without pauses. Cells list the runs in order.
+Between 28 and 46 servers lost over 10% of their time to their hosts. No score was refused.
+
+| Load | Measure | 30bd0680 | 5fb1c0bc |
+|---|---|---|---|
+| 1x | Score p50, ms | 18, 19, 17 | 20, 21, 20 |
+| | Score p99, ms | 42, 48, 43 | 43, 51, 40 |
+| | Worst window's misses | 0.5%, 0.8%, 0.7% | 0.4%, **1.2%**, 0.5% |
+| | Acknowledgement p99, s | 0.79, 0.74, 0.77 | 0.70, 0.77, 0.57 |
+| 2x | Score p50 / p99, ms | 22 / 72 | 26 / 74 |
+| | Worst window's misses | 3.4% | 5.7% |
+| | Acknowledgement p99, s | 1.3 | 1.0 |
+| 400 scores and 160,000 rows a second | Training rows a second | 100,000 | 87,000 |
 
 - **The hosts explain the third run.** With 28 to 46 slow servers, 5fb1c0bc was again near the second run.
 - **Scores gained nothing.** The simulator had predicted a fifth to a half fewer misses from HTTP on the event loop. The p50 rose by 2 ms in each pair at 1x, and by 5 ms at 2x, where more scores were late.
