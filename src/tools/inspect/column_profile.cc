@@ -92,7 +92,7 @@ std::vector<SampleCell> ExtractColumn(const std::vector<SampleRow>& sample, size
 }
 
 KeyStatistics ComputeKeyStatistics(const std::vector<SampleCell>& cells,
-                                   uint32_t CellKeys::*member) {
+                                   uint32_t CellKeys::* member) {
   // For each key, the rows by half of the sample and by label.
   absl::flat_hash_map<uint32_t, std::array<std::array<uint32_t, 2>, 2>> counts;
   KeyStatistics statistics;
