@@ -129,3 +129,8 @@ Only the second gateway is outside the noise. It is not the default: a client wi
 [The estimate](capacity-estimate.md) behind `up --score-rate` gives that loop 0.29 cores at 1.5x, under half of what it takes on these machines.
 
 We also suspected once more that the host disables speculative store bypass, and a microbenchmark once more refuted it.
+
+## The kernel
+
+Its loops did not change. With 3 million neurons, on a busy Zen 4, a score one version behind at 22 + 13 + 5 partitions took 0.76, 0.80 and 0.71 of the time of e6a0ecc in three alternating runs.
+**The aim of 0.67 is missed.** That network had 9.70 bytes a connection, against 9.84.
