@@ -134,3 +134,22 @@ All come from removals and elections after stalls under 400 ms, which remain ope
 Any change of the protocol changes these seeds.
 
 With commits on two replicas, 2 of seeds 1 to 80 of `always` still fail: 59 never has all nodes healthy at once, and 63 misses the liveness bound after 10 s of recoveries. We did not trace them.
+
+## Against e6a0ecc on an idle machine
+
+e6a0ecc and 1fa192af alternated three times on an otherwise idle 32-core AMD EPYC machine, which also ran the load. Cells list the runs in order.
+The host was contended during the first run of e6a0ecc, which stopped at 1x. The first setting is `DURATION=30 VERIFY=no bench/main-job 1 1.5`.
+In the second, 2% of the servers stall for 50 to 400 ms at a time, 8% for 5 to 40 ms and a quarter of the gateways for 2 to 10 ms, and `verify` passed.
+
+| Setting | Measure | e6a0ecc | 1fa192af |
+|---|---|---|---|
+| 1x with both pauses | Score p99, ms | 48, 33, 37 | 22, 22, 29 |
+| | Worst window's misses | 2.0%, 0.02%, 0.5% | 0, 0, 0.01% |
+| 1.5x, which fails both gates | Worst window's misses | 38%, 68% | 19%, 21%, 20% |
+| | Thousand training rows a second | 44, 38 | 57, 56, 48 |
+| 200 servers at 0.5x for 20 s, with stalls | Worst window's misses | 15%, 14%, 12% | 0.7%, 0.4%, **1.7%** |
+| | Acknowledgement p99, s | 22, 15, 2.0 | 0.42, 0.35, 0.52 |
+| The same without stalls | Worst window's misses | 2.6%, 0.9%, 1.1% | 0, 0, 0 |
+| | Acknowledgement p99, s | 0.52, 0.41, 0.40 | 0.34, 0.33, 0.44 |
+| 24 saturated servers, one of them slow for 9 s | Share of the training rate without a fault | 0.24, 0.20, 0.28 | 0.94, 0.96, 1.01 |
+| The same, with random pauses of 300 ms instead | | 0.45, 0.46, 0.51 | 0.91, 0.95, 0.90 |

@@ -174,6 +174,8 @@ ba347910, with 23 one-core load machines. [docs/performance.md](../docs/performa
 - **4x still collapses.** 44% of the scores were refused, and the gateways forwarded almost none.
 - Losing half of the servers refused no score, where fbbaf70 refused 18,066 at twice this load. But the status briefly counted only 106 of the 221 running nodes as healthy, and acknowledgements took up to 9 s.
 
+`verify` passed on every run before the two overloads, across all faults. At 2x, logistic regression again had the lower log loss, 0.1001 against 0.1007, in a run that is too short for gate 5.
+
 **The cluster could not grow:** no more than 500 machines were to be had. So the third question is open. The largest runs are these 444 machines, and [a simulation of 940 servers](scale.md).
 
 ## The question for the eighth run
