@@ -106,6 +106,12 @@ void Topology::SetMembers(std::vector<Member> new_members) {
   failure_domains = NumberFailureDomains(*this);
 }
 
+void Topology::SetHost(NodeId node, std::string host) {
+  if (GetMember(node).host == host) return;
+  members[node.value()].host = std::move(host);
+  failure_domains = NumberFailureDomains(*this);
+}
+
 uint32_t Topology::GetReplicaIndex(NodeId server) const {
   const std::vector<NodeId>& group = ListGroupMembers(GetPartition(server));
   return std::ranges::lower_bound(group, server) - group.begin();

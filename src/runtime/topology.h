@@ -98,6 +98,8 @@ struct Topology {
 
   // Updates the groups, the gateways and the failure domains too.
   void SetMembers(std::vector<Member> new_members);
+  // Updates the failure domains too, and invalidates no reference to a member or a group.
+  void SetHost(NodeId node, std::string host);
 
   // Removed nodes count in node_count() only, which bounds the ids.
   const std::vector<NodeId>& servers() const { return groups.servers(); }
