@@ -84,7 +84,7 @@ def test_each_rate_changed_to_and_from_zero(start_cluster, tmp_path, initial_out
 
 
 @pytest.mark.parametrize("name", ["frozen", "unfrozen"])
-@pytest.mark.parametrize("release", ["d6211c7", "e6a0ecc"])
+@pytest.mark.parametrize("release", ["d6211c7", "e6a0ecc", "622ba7d2"])
 def test_stored_steps_of_an_earlier_arithmetic_are_replayed(start_cluster, tmp_path, release, name):
     with tarfile.open(STORED_DIRECTORY / f"{release}.tar.xz") as stored:
         stored.extractall(tmp_path)

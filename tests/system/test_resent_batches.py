@@ -63,7 +63,8 @@ def test_rollbacks_show_in_resends_and_queries_and_outlast_an_export(start_clust
 
 
 @pytest.mark.parametrize(
-    ("release", "expected"), [("format-1", "none"), ("d6211c7", "unrecorded"), ("e6a0ecc", "none")]
+    ("release", "expected"),
+    [("format-1", "none"), ("d6211c7", "unrecorded"), ("e6a0ecc", "none"), ("622ba7d2", "none")],
 )
 def test_export_of_a_release_tells_only_what_it_recorded(
     tmp_path, manage_cluster, release, expected
