@@ -12,6 +12,8 @@ namespace neurocut::runtime {
 
 // Earlier releases need a stop of the whole cluster. Their records have no version.
 inline constexpr uint32_t kFirstClusterVersion = 4;
+// docs/upgrades.md lists what it changes.
+inline constexpr uint32_t kClusterVersion5 = 5;
 
 uint32_t GetClusterVersion(const wire::Record& record);
 

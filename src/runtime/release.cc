@@ -4,7 +4,7 @@
 
 namespace neurocut::runtime {
 
-VersionRange GetSupportedClusterVersions() { return {.min = 4, .max = 4}; }
+VersionRange GetSupportedClusterVersions() { return {.min = 4, .max = 5}; }
 
 void AdaptRecordToRelease(wire::Record& record) {
   // A newer coordinator's fields described its own records, and this one cannot update them.

@@ -13,7 +13,7 @@ void AddField(google::protobuf::Message& message, int number, const std::string&
   message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(number, value);
 }
 
-VersionRange GetSupportedClusterVersions() { return {.min = 4, .max = 5}; }
+VersionRange GetSupportedClusterVersions() { return {.min = 4, .max = 6}; }
 
 void AdaptRecordToRelease(wire::Record& record) {
   record.DiscardUnknownFields();
@@ -22,7 +22,7 @@ void AdaptRecordToRelease(wire::Record& record) {
   // author, as an older release does with a new field.
   AddField(record, wire::Record::kFormat1RosterFieldNumber, "next");
   AddField(*record.mutable_checkpoint(), 1000, "optional");
-  if (record.cluster_version() == 5) AddField(record, 1000, "required");
+  if (record.cluster_version() == 6) AddField(record, 1000, "required");
 }
 
 }  // namespace neurocut::runtime
