@@ -2,18 +2,17 @@
 
 import json
 import shutil
-import tarfile
 from pathlib import Path
 
 import pytest
 from exact_model import ExactModel
 from harness.cluster import Cluster
+from harness.stored import extract_stored_files
 from harness.workload import PROBE_ROWS, make_batch
 from request_rows import Content
 from test_archive import AuditedCluster
 
 MODEL = (Path(__file__).parent / "model.toml").read_text().replace("max_visits_per_row", "# ")
-STORED_DIRECTORY = Path(__file__).parents[1] / "system/stored/audit"
 RATES = [
     ("output_bias_rate", None),
     ("connection_rate", None),
@@ -86,8 +85,7 @@ def test_each_rate_changed_to_and_from_zero(start_cluster, tmp_path, initial_out
 @pytest.mark.parametrize("name", ["frozen", "unfrozen"])
 @pytest.mark.parametrize("release", ["d6211c7", "e6a0ecc", "622ba7d2"])
 def test_stored_steps_of_an_earlier_arithmetic_are_replayed(start_cluster, tmp_path, release, name):
-    with tarfile.open(STORED_DIRECTORY / f"{release}.tar.xz") as stored:
-        stored.extractall(tmp_path)
+    extract_stored_files(f"audit/{release}.tar.xz", tmp_path)
     expected = json.loads((tmp_path / name / "expected.json").read_text())
     audited = AuditedCluster(None, tmp_path / name)
     for reply in expected["replies"]:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
+from harness.stored import extract_stored_files
 from harness.workload import make_batch
 
 
@@ -69,8 +70,7 @@ def test_rollbacks_show_in_resends_and_queries_and_outlast_an_export(start_clust
 def test_export_of_a_release_tells_only_what_it_recorded(
     tmp_path, manage_cluster, release, expected
 ):
-    with tarfile.open(Path(__file__).parent / f"stored/{release}.tar.xz") as archive:
-        archive.extractall(tmp_path / "stored")
+    extract_stored_files(f"{release}.tar.xz", tmp_path / "stored")
     for name, expected_state in ("generated", "none"), ("imported", expected):
         cluster = manage_cluster(Cluster(tmp_path / "stored" / name))
         cluster.start()

@@ -2,12 +2,12 @@
 
 import json
 import re
-import tarfile
 from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
 from harness.processes import get_error_output, run_neurocut
+from harness.stored import extract_stored_files
 
 ARCHIVES = sorted((Path(__file__).parent / "stored").glob("*.tar.xz"))
 assert ARCHIVES
@@ -17,8 +17,7 @@ FIRST_RELEASE_ARCHIVE = Path(__file__).parent / "stored/format-1.tar.xz"
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
 def stored_directory(request, tmp_path):
     directory = tmp_path / request.param.name.removesuffix(".tar.xz")
-    with tarfile.open(request.param) as archive:
-        archive.extractall(directory)
+    extract_stored_files(request.param.name, directory)
     return directory
 
 
