@@ -76,7 +76,7 @@ StatusOr<std::string_view> CanonicalizeFloat(std::string_view text, const FloatT
     if (canonical.size() == text.size() || !rules.refuses_trailing_zeros) return canonical;
     return MakeError(
         StatusCode::kInvalidArgument,
-        "the category \"{0:.40}\" may be the number {1:.40}, or a version or code that "
+        "the category \"{0:.40}\" may be the number \"{1:.40}\", or a version or code that "
         "differs from it; list the field in the model file under features.decimal if "
         "they are equal, or under features.verbatim if they differ",
         text, canonical);

@@ -92,10 +92,11 @@ StatusOr<std::string_view> CanonicalizeTimestamp(std::string_view text, std::str
 
 Status CheckTimeDigits(std::string_view text) {
   if (!OmitsSeconds(text)) return OkStatus();
-  return MakeError(StatusCode::kInvalidArgument,
-                   "the digits of the Unix time {:.40} do not reach seconds, so it may be rounded "
-                   "to another hour; write it with all its digits",
-                   text);
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the digits of the Unix time \"{:.40}\" do not reach seconds, so it may be rounded "
+      "to another hour; write it with all its digits",
+      text);
 }
 
 std::string_view ExpandExactTime(std::string_view text, std::string& buffer) {

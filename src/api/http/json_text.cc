@@ -48,8 +48,19 @@ void AppendFloat(float value, std::string& output) {
 }
 
 std::string QuoteExcerpt(std::string_view text) {
+  std::string quoted;
+  AppendJsonString(text.substr(0, kMaxExcerptBytes), quoted);
+  // JSON permits DEL and the C1 controls, but a terminal may act on them. `quoted` is valid UTF-8.
   std::string excerpt;
-  AppendJsonString(text.substr(0, kMaxExcerptBytes), excerpt);
+  for (size_t offset = 0; offset < quoted.size(); ++offset) {
+    const bool is_c1 = quoted[offset] == '\xc2' && static_cast<uint8_t>(quoted[offset + 1]) < 0xa0;
+    if (is_c1) ++offset;
+    if (is_c1 || quoted[offset] == '\x7f') {
+      excerpt += fmt::format("\\u{:04x}", static_cast<uint8_t>(quoted[offset]));
+    } else {
+      excerpt += quoted[offset];
+    }
+  }
   if (text.size() > kMaxExcerptBytes) excerpt += "...";
   return excerpt;
 }
