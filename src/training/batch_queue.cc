@@ -64,6 +64,14 @@ class FirstBatchIsolation {
   absl::flat_hash_map<std::string, bool> has_first_batch_;  // By producer.
 };
 
+// `neurocut ingest` replays the undone offsets of kafka:STREAM:P as the producer kafka:STREAM:P:G.
+std::string StripReplaySuffix(const std::string& producer_id) {
+  const size_t offset = producer_id.find_last_not_of("0123456789");
+  const bool is_replay = producer_id.starts_with("kafka:") && producer_id[offset] == ':' &&
+                         std::ranges::count(producer_id, ':') == 3;
+  return is_replay ? producer_id.substr(0, offset) : producer_id;
+}
+
 }  // namespace
 
 BatchQueue::Conditions::Conditions(const wire::Batch& batch)
@@ -170,7 +178,9 @@ Status BatchQueue::CheckCapacity(const std::string& producer_id, uint64_t size,
 }
 
 std::string_view BatchQueue::GetPauseReason(const std::string& producer_id) const {
-  if (pauses_.producer_ids.empty() || !pauses_.producer_ids.contains(producer_id)) {
+  if (pauses_.producer_ids.empty() ||
+      !(pauses_.producer_ids.contains(producer_id) ||
+        pauses_.producer_ids.contains(StripReplaySuffix(producer_id)))) {
     return pauses_.reason_for_all;
   }
   return "this producer_id is paused until an admin runs `neurocut training resume --producer ID`";
