@@ -24,6 +24,8 @@ struct IngestArguments {
   std::string label_delay;
   int default_label = 0;
   std::optional<std::string> start_time;
+  std::optional<std::string> labels_complete_time;
+  std::string assumption;
   std::optional<std::string> metrics_address;
   std::optional<uint64_t> replay_version;
   std::optional<uint64_t> skip_version;
@@ -38,6 +40,17 @@ Status ReadKafkaProperties(const std::string& path, ingest::KafkaProperties& pro
     const Status status = ingest::AddKafkaProperty(lines.line(), properties);
     if (!status.ok()) return lines.AddLocation(status, lines.line_number());
   }
+}
+
+StatusOr<std::optional<int64_t>> ParseTimeOption(std::string_view name,
+                                                 const std::optional<std::string>& text) {
+  // An error may advise the day after the present date.
+  constexpr int64_t kMaxLeadSeconds = 86'400;
+  if (!text) return std::nullopt;
+  const StatusOr<EventTime> time = ParseEventTime(*text);
+  RETURN_IF_ERROR(AddContext(time.status(), name));
+  if (!time->IsInFuture(std::time(nullptr) + kMaxLeadSeconds)) return time->first;
+  return MakeError(StatusCode::kInvalidArgument, "{} is in the future", name);
 }
 
 StatusOr<ingest::IngestOptions> ConvertArguments(const IngestArguments& arguments) {
@@ -57,14 +70,10 @@ StatusOr<ingest::IngestOptions> ConvertArguments(const IngestArguments& argument
                      ParseDurationSeconds("--label-delay", arguments.label_delay));
     options.default_label = arguments.default_label == 1;
   }
-  if (arguments.start_time) {
-    const StatusOr<EventTime> time = ParseEventTime(*arguments.start_time);
-    RETURN_IF_ERROR(AddContext(time.status(), "--start-time"));
-    if (time->IsInFuture(std::time(nullptr))) {
-      return absl::InvalidArgumentError("--start-time is in the future");
-    }
-    options.start_time = time->first;
-  }
+  ASSIGN_OR_RETURN(options.start_time, ParseTimeOption("--start-time", arguments.start_time));
+  ASSIGN_OR_RETURN(options.labels_complete_time,
+                   ParseTimeOption("--labels-complete-from", arguments.labels_complete_time));
+  options.assumes_new_rows = !arguments.assumption.empty();
   if (arguments.metrics_address) {
     const auto address = transport::Address::Parse(*arguments.metrics_address);
     RETURN_IF_ERROR(AddContext(address.status(), "--metrics-address"));
@@ -108,6 +117,10 @@ void AddLabelJoinOptions(CLI::App& command, IngestArguments& arguments) {
                 "The labels topic also covers the rows from before its first message")
       ->needs(topic);
   command
+      .add_option("--labels-complete-from", arguments.labels_complete_time,
+                  "Accept a recreated labels topic that covers the rows from this time on")
+      ->needs(topic);
+  command
       .add_option("--label-directory", options.label_directory,
                   "Where the labels are cached (default: ~/.cache/neurocut/labels)")
       ->needs(topic);
@@ -129,6 +142,14 @@ void AddRecoveryOptions(CLI::App& command, IngestArguments& arguments) {
       ->allow_extra_args(false);
   command.add_option("--start-time", arguments.start_time,
                      "Skip the rows with an earlier event time");
+  command
+      .add_option("--assume", arguments.assumption,
+                  "new: a new stream repeats no row that the model has learned")
+      ->check(CLI::IsMember({"new"}));
+  command
+      .add_option("--change-options", arguments.options.options_revision,
+                  "Store this command's label, weight and time options as this revision")
+      ->check(CLI::PositiveNumber);
 }
 
 }  // namespace

@@ -3,24 +3,26 @@
 #include <span>
 
 #include "api/http/json_text.h"
+#include "tools/client/json_response.h"
 #include "tools/tables/cell_text.h"
 
 namespace neurocut::tools::ingest {
-namespace {
 
-constexpr Duration kQueryInterval = 1s;
-
-}  // namespace
-
-Status FieldWatcher::UpdateFields(TimePoint now) {
-  if (now < next_query_time_) return OkStatus();
-  const StatusOr<ModelDescription> model = FetchModelDescription(client_);
-  next_query_time_ = BootClock::now() + kQueryInterval;
-  // The batches report a cluster that is unavailable, or that refuses this process.
-  if (!model.ok() || !model->features) return OkStatus();
-  if (model->features->added.size() <= added_count_) return OkStatus();
+StatusOr<bool> FieldWatcher::UpdateFields() {
+  // This precedes each step, so an unchanged reply is not parsed.
+  ASSIGN_OR_RETURN(std::string reply, client_.Get("/v1/model"));
+  if (reply == model_reply_) return false;
+  ASSIGN_OR_RETURN(const bool is_current, ConvertResponse(reply, [](const nlohmann::json& json) {
+                     return json.value("fields_current", true);
+                   }));
+  ASSIGN_OR_RETURN(const ModelDescription model, FetchModelDescription(client_));
+  if (!is_current || !model.are_fields_current || !model.features) {
+    return absl::UnavailableError("no gateway confirms the model's fields");
+  }
+  model_reply_ = std::move(reply);
+  if (model.features->added.size() <= added_count_) return false;
   const IngestOptions& options = context_.options;
-  for (const std::string& name : std::span(model->features->added).subspan(added_count_)) {
+  for (const std::string& name : std::span(model.features->added).subspan(added_count_)) {
     // Every message would otherwise be malformed, and become a dead letter.
     for (const std::string& key : {options.table.label_column, options.table.weight_column}) {
       if (NormalizeText(key) != NormalizeText(name)) continue;
@@ -30,9 +32,9 @@ Status FieldWatcher::UpdateFields(TimePoint now) {
     }
     options.on_note("Learning the added field " + api::QuoteExcerpt(name));
   }
-  added_count_ = model->features->added.size();
-  context_.parsers.ReplaceParsers(options, *model->features);
-  return OkStatus();
+  added_count_ = model.features->added.size();
+  context_.parsers.ReplaceParsers(options, *model.features);
+  return true;
 }
 
 }  // namespace neurocut::tools::ingest

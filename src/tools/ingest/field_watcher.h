@@ -1,6 +1,7 @@
 #pragma once
 
-#include "base/time.h"
+#include <string>
+
 #include "tools/client/model_description.h"
 #include "tools/ingest/ingest_context.h"
 
@@ -13,15 +14,16 @@ class FieldWatcher {
   FieldWatcher(IngestContext& context, BlockingClient& client, const ModelDescription& model)
       : context_(context), client_(client), added_count_(model.features->added.size()) {}
 
-  // Asks the cluster about once a second.
-  // Fails if a new field has the name of the label or the weight.
-  Status UpdateFields(TimePoint now);
+  // Asks the cluster, and returns whether it has added a field. Otherwise the parsers have had
+  // every field that was added before this call. Fails for good if a new field has the name of the
+  // label or the weight.
+  StatusOr<bool> UpdateFields();
 
  private:
   IngestContext& context_;
   BlockingClient& client_;
   size_t added_count_;
-  TimePoint next_query_time_ = kDistantPast;
+  std::string model_reply_;  // The last one that confirmed the parsers' fields.
 };
 
 }  // namespace neurocut::tools::ingest

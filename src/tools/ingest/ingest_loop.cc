@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kIdleDelay = 5ms;
 constexpr Duration kCommitInterval = 5s;
+constexpr Duration kSettingsInterval = 1s;
 // Unreachable partitions then still leave time for the group and the other partitions.
 constexpr Duration kMaxPlanningTime = 5s;
 
@@ -40,19 +41,41 @@ Status IngestLoop::RunUntilStopped() {
 }
 
 StatusOr<bool> IngestLoop::RunIteration() {
-  RETURN_IF_ERROR(parts_.fields.UpdateFields(BootClock::now()));
+  if (BootClock::now() >= settings_time_ + kSettingsInterval) {
+    RETURN_IF_ERROR(UpdateFields(BootClock::now()).status());
+    // Another process may have changed the options. The feeds report an unavailable cluster.
+    if (const Status status = parts_.context.record.CheckOptions(); !IsTransient(status)) {
+      RETURN_IF_ERROR(status);
+    }
+    settings_time_ = BootClock::now();
+  }
   bool has_read_labels = false;
   if (parts_.join != nullptr) {
     ASSIGN_OR_RETURN(has_read_labels, parts_.join->ReadLabels(BootClock::now()));
   }
   RETURN_IF_ERROR(UpdateFeeds(BootClock::now()));
   const size_t earlier_batch_count = in_flight_batches_.size();
-  SendBatches(BootClock::now());
+  RETURN_IF_ERROR(SendBatches(BootClock::now()));
   RETURN_IF_ERROR(BuildStep(BootClock::now()));
-  SendBatches(BootClock::now());
+  RETURN_IF_ERROR(SendBatches(BootClock::now()));
   const bool has_batches = !in_flight_batches_.empty();
   RETURN_IF_ERROR(AwaitBatches(earlier_batch_count));
   return has_read_labels || has_batches;
+}
+
+StatusOr<bool> IngestLoop::UpdateFields(TimePoint now) {
+  if (now < field_retry_time_) return false;
+  const StatusOr<bool> has_added_field = parts_.fields.UpdateFields();
+  if (IsTransient(has_added_field.status())) {
+    parts_.reporter.NoteTransientError(has_added_field.status());
+    field_retry_time_ = BootClock::now() + kRetryDelay;
+    return false;
+  }
+  RETURN_IF_ERROR(has_added_field.status());
+  if (!*has_added_field) return true;
+  // The parsed rows lack the field.
+  for (auto& [index, feed] : feeds_) feed.CloseFeed();
+  return false;
 }
 
 Status IngestLoop::UpdateFeeds(TimePoint now) {
@@ -129,7 +152,12 @@ uint64_t IngestLoop::ChooseStepRows() const {
   return ChooseStreamStepRows(applied_count, offset_count);
 }
 
-void IngestLoop::SendBatches(TimePoint now) {
+Status IngestLoop::SendBatches(TimePoint now) {
+  const auto has_batch = [now](const PartitionFeed& feed) { return feed.HasUnsentBatch(now); };
+  if (std::ranges::none_of(feeds_ | std::views::values, has_batch)) return OkStatus();
+  // The query follows the reads, so it shows each field that was added before a message was sent.
+  ASSIGN_OR_RETURN(const bool has_all_fields, UpdateFields(now));
+  if (!has_all_fields) return OkStatus();
   for (auto& [index, feed] : feeds_) {
     while (std::optional<StreamBatch> batch = feed.TakeUnsentBatch(now)) {
       const std::string producer_id =
@@ -140,6 +168,7 @@ void IngestLoop::SendBatches(TimePoint now) {
       in_flight_batches_.push_back(*std::move(batch));
     }
   }
+  return OkStatus();
 }
 
 Status IngestLoop::AwaitBatches(size_t batch_count) {

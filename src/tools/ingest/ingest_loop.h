@@ -34,10 +34,12 @@ class IngestLoop {
  private:
   // Returns whether any work was done.
   StatusOr<bool> RunIteration();
+  // Returns whether the unsent batches have all fields of the model.
+  StatusOr<bool> UpdateFields(TimePoint now);
   Status UpdateFeeds(TimePoint now);
   Status BuildStep(TimePoint now);
   uint64_t ChooseStepRows() const;
-  void SendBatches(TimePoint now);
+  Status SendBatches(TimePoint now);
   Status AwaitBatches(size_t batch_count);
   // Fails if every partition of this process has stopped, or with --until-end any.
   StatusOr<bool> IsFinished() const;
@@ -47,6 +49,8 @@ class IngestLoop {
   PartitionFeeds feeds_;  // Of assigned_partitions_, and of all batches in flight.
   std::deque<StreamBatch> in_flight_batches_;
   TimePoint commit_time_ = kDistantPast;
+  TimePoint settings_time_ = kDistantPast;     // Of the last check of the fields and options.
+  TimePoint field_retry_time_ = kDistantPast;  // The fields are not queried before it.
 };
 
 }  // namespace neurocut::tools::ingest

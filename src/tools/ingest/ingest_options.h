@@ -53,10 +53,15 @@ struct IngestOptions {
   std::string id_field;
   int64_t label_delay_seconds = 0;
   bool default_label = false;
-  bool has_earlier_labels = false;  // Those of rows whose windows end before labels_topic begins.
+  bool has_earlier_labels = false;  // Those of rows from before labels_topic begins.
+  // Set if labels_topic replaces the one that the stream began with. It also identifies that topic.
+  std::optional<int64_t> labels_complete_time;
   std::string label_directory;
 
   std::optional<int64_t> start_time;
+  bool assumes_new_rows = false;  // Whether a new stream repeats no learned row.
+  // The revision of the stream's stored options that this process may create.
+  std::optional<uint64_t> options_revision;
   std::multimap<TopicPartition, OffsetRange> skipped_offsets;
   std::optional<RollbackDecision> rollback_decision;
   std::optional<uint32_t> step_rows;

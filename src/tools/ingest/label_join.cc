@@ -7,6 +7,7 @@
 #include <ctime>
 
 #include "base/bytes.h"
+#include "base/error_name.h"
 
 namespace neurocut::tools::ingest {
 namespace {
@@ -15,8 +16,9 @@ namespace fs = std::filesystem;
 
 constexpr Duration kMetadataInterval = 200ms;
 constexpr Duration kExpiryInterval = 1h;
-constexpr size_t kOldestSampleSize = 100;
-constexpr int kTableFormatVersion = 4;
+constexpr int64_t kTimeSampleSize = 100;
+constexpr int64_t kSecondsPerDay = 86'400;
+constexpr int kTableFormatVersion = 5;
 
 StatusOr<fs::path> ChooseParentDirectory(const IngestOptions& options) {
   if (!options.label_directory.empty()) return fs::path(options.label_directory);
@@ -34,7 +36,8 @@ uint64_t HashTableSettings(const IngestContext& context, const std::string& clus
   std::string text = fmt::format(
       "{}", std::tuple(kTableFormatVersion, cluster_id, options.labels_topic, options.id_field,
                        options.time_field, options.table.label_column,
-                       options.table.positive_value.value_or(""), options.table.negative_values));
+                       options.table.positive_value.value_or(""), options.table.negative_values,
+                       options.label_delay_seconds, options.labels_complete_time.value_or(0)));
   for (const auto& [partition, range] : options.skipped_offsets) {
     if (partition.topic != options.labels_topic) continue;
     text += FormatOffsets(partition.topic, partition.index, range);
@@ -75,9 +78,16 @@ StatusOr<bool> LabelJoin::ReadLabels(TimePoint now) {
   if (std::exchange(has_learned_ids_, false)) RETURN_IF_ERROR(table_->CommitWrites());
   bool has_advanced = false;
   for (LabelReader& reader : readers_) {
-    ASSIGN_OR_RETURN(const bool has_read, reader.ReadLabels(now));
-    if (has_read) RETURN_IF_ERROR(CommitProgress());
-    has_advanced |= has_read;
+    const StatusOr<bool> has_read = reader.ReadLabels(now);
+    if (GetErrorName(has_read.status()) == kLabelsTopicReplaced) {
+      // After a transient error, the reader's next attempt finds the replacement again.
+      metadata_status_ = AddReplacementAdvice(has_read.status());
+      if (IsTransient(metadata_status_)) continue;
+      return metadata_status_;
+    }
+    RETURN_IF_ERROR(has_read.status());
+    if (*has_read) RETURN_IF_ERROR(CommitProgress());
+    has_advanced |= *has_read;
   }
   if (now >= metadata_time_ && (watermark_ == 0 || ComputeReadTime() > watermark_)) {
     metadata_status_ = AdvanceWatermark();
@@ -89,10 +99,10 @@ StatusOr<bool> LabelJoin::ReadLabels(TimePoint now) {
     if (const Status status = ExpireEntries(); !IsTransient(status)) RETURN_IF_ERROR(status);
   }
   incomplete_time_ = 0;
-  earliest_time_ = kUnknownTime;
+  begin_time_ = kUnknownTime;
   for (const LabelReader& reader : readers_) {
     incomplete_time_ = std::max(incomplete_time_, reader.progress().incomplete_time);
-    earliest_time_ = std::min(earliest_time_, reader.progress().earliest_time);
+    begin_time_ = std::min(begin_time_, reader.progress().begin_time);
   }
   // A row that waits until then gets the last of its labels, however many the topic already has.
   if (ComputeReadTime() == 0) watermark_ = 0;
@@ -103,32 +113,43 @@ bool LabelJoin::IsWindowClosed(int64_t row_time) const {
   return watermark_ > 0 && watermark_ > row_time + context_.options.label_delay_seconds;
 }
 
-Status LabelJoin::CheckLabelsAvailable(int64_t row_time) const {
+Status LabelJoin::CheckLabelsAvailable(const Transaction& transaction) const {
   const IngestOptions& options = context_.options;
-  if (incomplete_time_ != 0 && row_time <= incomplete_time_) {
+  if (watermark_ == 0) return OkStatus();
+  const int64_t row_time = transaction.first_time;
+  const int64_t stated_time = options.labels_complete_time.value_or(0);
+  const int64_t complete_time =
+      std::max({incomplete_time_ + 1, stated_time, options.has_earlier_labels ? 0 : begin_time_});
+  if (row_time >= complete_time) return OkStatus();
+  // Rows with dates are skipped by whole days.
+  const int64_t resolution = transaction.time - row_time + 1;
+  const std::string start_time = FormatEventTime(
+      row_time + (complete_time - row_time + resolution - 1) / resolution * resolution);
+  if (row_time <= incomplete_time_) {
     return MakeError(StatusCode::kDataLoss,
-                     "its row has the time {}, but retention may have deleted labels up to {} from "
-                     "the topic {}. To skip the rows that could lack them, give --start-time {}",
-                     FormatEventTime(row_time), FormatEventTime(incomplete_time_),
-                     options.labels_topic, FormatEventTime(incomplete_time_ + 1));
+                     "retention may have deleted labels up to {} from the topic {}, and its row is "
+                     "not later. To skip the rows that could lack them, give --start-time {}",
+                     FormatEventTime(incomplete_time_), options.labels_topic, start_time);
   }
-  if (options.has_earlier_labels || earliest_time_ <= row_time + options.label_delay_seconds) {
-    return OkStatus();
+  if (row_time < stated_time) {
+    return MakeError(StatusCode::kDataLoss,
+                     "its row is earlier than --labels-complete-from. To skip such rows, give "
+                     "--start-time {}",
+                     start_time);
   }
-  return MakeError(
-      StatusCode::kDataLoss,
-      "its row has the time {0}, but the topic {1} begins over --label-delay later, at "
-      "{2}, and may lack its label. To skip the earlier rows, give --start-time {2}. "
-      "If the topic has their labels too, give --has-earlier-labels",
-      FormatEventTime(row_time), options.labels_topic, FormatEventTime(earliest_time_));
+  return MakeError(StatusCode::kDataLoss,
+                   "its row may be older than the topic {}, which may then lack its label. To skip "
+                   "the earlier rows, give --start-time {}. If the topic has their labels too, "
+                   "give --has-earlier-labels",
+                   options.labels_topic, start_time);
 }
 
-Status LabelJoin::SetLabel(Transaction& transaction) const {
+StatusOr<StoredLabel> LabelJoin::SetLabel(Transaction& transaction) const {
   NEUROCUT_CHECK(IsWindowClosed(transaction.time));
-  ASSIGN_OR_RETURN(const std::optional<bool> label, table_->FindLabel(transaction.id));
+  ASSIGN_OR_RETURN(const std::optional<StoredLabel> label, table_->FindLabel(transaction.id));
   transaction.has_joined_label = label.has_value();
-  transaction.label = label.value_or(transaction.label);
-  return OkStatus();
+  if (label) transaction.label = label == StoredLabel::kPositive;
+  return label.value_or(transaction.label ? StoredLabel::kPositive : StoredLabel::kNegative);
 }
 
 void LabelJoin::RecordLearnedRow(const Transaction& transaction) {
@@ -150,9 +171,11 @@ std::string LabelJoin::DescribeHold() const {
   if (!metadata_status_.ok()) return std::string(GetMessage(metadata_status_));
   if (!reader.status().ok()) return name + (reader.is_stopped() ? " has stopped" : " is retrying");
   if (!reader.IsCaughtUp()) return fmt::format("{} has {} offsets to load", name, reader.GetLag());
-  if (reader.IsAwaitingBacklog()) {
-    return fmt::format("{} has resumed, and may have a backlog until a heartbeat or {}", name,
-                       FormatEventTime(reader.progress().backlog_end_time));
+  if (const LabelBacklog& backlog = reader.progress().backlog; backlog.is_pending()) {
+    return fmt::format(
+        "{} has resumed, and may have a backlog. A heartbeat ends this wait, which lasts at most "
+        "until {}",
+        name, FormatEventTime(backlog.deadline()));
   }
   const int64_t time = reader.progress().latest_time;
   return fmt::format("{} has no label or heartbeat{}", name,
@@ -181,22 +204,23 @@ Status LabelJoin::ExpireEntries() {
   ASSIGN_OR_RETURN(const int32_t count, context_.brokers.FetchPartitionCount(options.topic));
   for (TopicPartition partition{options.topic}; partition.index < count; ++partition.index) {
     ASSIGN_OR_RETURN(const OffsetRange retained, context_.brokers.FetchRetainedOffsets(partition));
-    ASSIGN_OR_RETURN(const auto time, FetchOldestTime(partition, retained.begin));
-    row_time = std::min(row_time, time.value_or(kUnknownTime));
+    ASSIGN_OR_RETURN(const auto time, FetchTimeSpan(partition, retained.begin));
+    if (time) row_time = std::min(row_time, time->first);
   }
   if (row_time == kUnknownTime) return OkStatus();
-  row_time -= options.label_delay_seconds;
+  // A label with a date is stored with the start of its day.
+  row_time = (row_time - options.label_delay_seconds) / kSecondsPerDay * kSecondsPerDay;
   // The table keeps all that a rebuilt one could use.
   int64_t label_time = 0;
   for (const LabelReader& reader : readers_) {
     ASSIGN_OR_RETURN(const auto retained,
                      context_.brokers.FetchRetainedOffsets(reader.partition()));
     if (retained.begin == 0) continue;
-    ASSIGN_OR_RETURN(const auto time, FetchOldestTime(reader.partition(), retained.begin));
-    label_time = std::max(label_time, std::min(time.value_or(0), row_time));
+    ASSIGN_OR_RETURN(const auto time, FetchTimeSpan(reader.partition(), retained.begin));
+    if (time) label_time = std::max(label_time, std::min(time->first, row_time));
   }
   for (LabelReader& reader : readers_) {
-    reader.progress().incomplete_time = std::max(reader.progress().incomplete_time, label_time);
+    reader.progress().incomplete_time = std::max(reader.progress().incomplete_time, label_time - 1);
   }
   RETURN_IF_ERROR(CommitProgress());
   return table_->SetExpiryTimes(label_time, row_time);
@@ -209,25 +233,50 @@ Status LabelJoin::CommitProgress() {
   return table_->CommitWrites();
 }
 
-StatusOr<std::optional<int64_t>> LabelJoin::FetchOldestTime(const TopicPartition& partition,
+Status LabelJoin::AddReplacementAdvice(const Status& error) {
+  const IngestOptions& options = context_.options;
+  // A truncated topic may have lost labels of any time before its newest message.
+  std::optional<int64_t> newest_time;
+  ASSIGN_OR_RETURN(const int32_t count, context_.brokers.FetchPartitionCount(options.labels_topic));
+  for (TopicPartition partition{options.labels_topic}; partition.index < count; ++partition.index) {
+    ASSIGN_OR_RETURN(const OffsetRange retained, context_.brokers.FetchRetainedOffsets(partition));
+    if (retained.begin >= retained.end) continue;
+    const int64_t offset = std::max(retained.begin, retained.end - kTimeSampleSize);
+    ASSIGN_OR_RETURN(const auto time, FetchTimeSpan(partition, offset));
+    if (time) newest_time = std::max(newest_time.value_or(0), time->last);
+  }
+  // Only another value than the present one accepts the topic.
+  int64_t time =
+      std::max(newest_time.value_or(std::time(nullptr)), options.labels_complete_time.value_or(0));
+  for (const LabelReader& reader : readers_) time = std::max(time, reader.progress().latest_time);
+  return MakeError(error.code(),
+                   "{0}. To continue without the rows whose labels it may lack, give "
+                   "--labels-complete-from {1} --start-time {1}. If it has all labels of earlier "
+                   "rows, give an earlier time in both",
+                   GetMessage(error), FormatEventTime(time + 1));
+}
+
+StatusOr<std::optional<EventTime>> LabelJoin::FetchTimeSpan(const TopicPartition& partition,
                                                             int64_t offset) {
   ASSIGN_OR_RETURN(const auto messages,
-                   context_.brokers.FetchMessages(partition, offset, kOldestSampleSize));
-  std::optional<int64_t> oldest_time;
-  const auto add_time = [&](const auto& event) {
-    if (event.ok()) oldest_time = std::min(oldest_time.value_or(kUnknownTime), event->time);
+                   context_.brokers.FetchMessages(partition, offset, kTimeSampleSize));
+  std::optional<EventTime> span;
+  const auto add_time = [&](int64_t first, int64_t last) {
+    if (!span) span = EventTime{first, last};
+    span = EventTime{std::min(span->first, first), std::max(span->last, last)};
   };
+  MessageParser& parser = context_.parsers.parser();
   const int64_t now = std::time(nullptr);
   for (const KafkaMessage& message : messages) {
     if (partition.topic == context_.options.topic) {
-      add_time(
-          context_.parsers.parser().ParseTransaction(message.value(), message.timestamp_ms(), now));
+      const auto row = parser.ParseTransaction(message.value(), message.timestamp_ms(), now);
+      if (row.ok()) add_time(row->first_time, row->time);
     } else {
-      add_time(
-          context_.parsers.parser().ParseLabelEvent(message.value(), message.timestamp_ms(), now));
+      const auto event = parser.ParseLabelEvent(message.value(), message.timestamp_ms(), now);
+      if (event.ok()) add_time(event->time.first, event->time.last);
     }
   }
-  return oldest_time;
+  return span;
 }
 
 }  // namespace neurocut::tools::ingest

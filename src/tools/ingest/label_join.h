@@ -24,11 +24,11 @@ class LabelJoin {
 
   // Whether the labels topic has passed `row_time` by more than the delay.
   bool IsWindowClosed(int64_t row_time) const;
-  // Fails if the topic may lack the label of a row of this time: retention has deleted it, or the
-  // topic begins after the row's window. Requires a closed window.
-  Status CheckLabelsAvailable(int64_t row_time) const;
-  // Requires a closed window.
-  Status SetLabel(Transaction& transaction) const;
+  // Fails if the topic is known to lack the row's label, should it have one: retention may have
+  // deleted it, or the topic begins after the row. That is known once any window is closed.
+  Status CheckLabelsAvailable(const Transaction& transaction) const;
+  // Returns the row's label, after setting it if it is valid. Requires a closed window.
+  StatusOr<StoredLabel> SetLabel(Transaction& transaction) const;
   // Its later labels then count as late.
   void RecordLearnedRow(const Transaction& transaction);
 
@@ -48,8 +48,10 @@ class LabelJoin {
   Status AdvanceWatermark();
   Status ExpireEntries();
   Status CommitProgress();
-  // The earliest event time among the first messages that `partition` retains, if it has any.
-  StatusOr<std::optional<int64_t>> FetchOldestTime(const TopicPartition& partition, int64_t offset);
+  // Adds the options that continue to an error with the name kLabelsTopicReplaced.
+  Status AddReplacementAdvice(const Status& error);
+  // The span of the event times of a few messages from `offset` on, if any is valid.
+  StatusOr<std::optional<EventTime>> FetchTimeSpan(const TopicPartition& partition, int64_t offset);
 
   IngestContext& context_;
   KafkaClient& client_;
@@ -58,7 +60,7 @@ class LabelJoin {
   std::deque<LabelReader> readers_;  // By partition.
   int64_t watermark_ = 0;            // A read time that no added partition can contradict.
   int64_t incomplete_time_ = 0;      // The maximum over the readers.
-  int64_t earliest_time_ = 0;        // The minimum over the readers.
+  int64_t begin_time_ = 0;           // The minimum over the readers.
   bool has_learned_ids_ = false;     // Uncommitted ones.
   Status metadata_status_;
   TimePoint metadata_time_ = kDistantPast;  // The next is not due before it.

@@ -9,8 +9,6 @@ namespace {
 constexpr size_t kMaxMessagesPerRead = 20'000;
 // Heartbeats close windows, so a feed whose labels all became dead letters would teach negatives.
 constexpr int64_t kMaxMalformedRunLength = 100;
-// A longer gap between messages is a pause, and its backlog gets as long to arrive.
-constexpr int64_t kMaxBacklogSeconds = 3600;
 
 }  // namespace
 
@@ -21,20 +19,30 @@ LabelReader::LabelReader(IngestContext& context, KafkaClient& client, LabelTable
       table_(table),
       partition_{context.options.labels_topic, index},
       skipped_offsets_(context.options.GetSkippedOffsets(partition_)),
-      progress_(progress) {}
+      progress_(progress) {
+  if (progress_.latest_time == 0) {
+    progress_.backlog = LabelBacklog(context.options.label_delay_seconds);
+  }
+}
 
 StatusOr<bool> LabelReader::ReadLabels(TimePoint now) {
   if (is_stopped() || now < retry_time_) return false;
   const int64_t previous_offset = progress_.next_offset;
   Status status = cursor_ ? OkStatus() : OpenCursor();
   if (status.ok()) status = ReadMessages();
-  if (!status.ok() && !IsTransient(status)) return status;
+  const StatusOr<bool> has_checked = status.ok() ? CheckBacklog() : false;
+  status.Update(has_checked.status());
+  if (!status.ok() && !IsTransient(status)) {
+    cursor_.reset();
+    retry_time_ = BootClock::now() + kRetryDelay;
+    return status;
+  }
   if (!is_stopped()) status_ = status;
   if (!status_.ok()) {
     cursor_.reset();
     retry_time_ = BootClock::now() + kRetryDelay;
   }
-  return progress_.next_offset != previous_offset;
+  return progress_.next_offset != previous_offset || has_checked.value_or(false);
 }
 
 int64_t LabelReader::GetLag() const {
@@ -44,7 +52,8 @@ int64_t LabelReader::GetLag() const {
 
 int64_t LabelReader::GetCompleteTime() const {
   if (!IsCaughtUp() || progress_.incomplete_time == kUnknownTime) return 0;
-  return IsAwaitingBacklog() ? progress_.time_before_pause : progress_.latest_time;
+  const LabelBacklog& backlog = progress_.backlog;
+  return backlog.is_pending() ? backlog.time_before_pause() : progress_.latest_time;
 }
 
 Status LabelReader::OpenCursor() {
@@ -52,6 +61,7 @@ Status LabelReader::OpenCursor() {
   ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));
   RETURN_IF_ERROR(
       context_.record.CheckReadMark(partition_, progress_.read_mark, progress_.next_offset));
+  const int64_t query_time = std::time(nullptr);
   ASSIGN_OR_RETURN(const OffsetRange retained, context_.brokers.FetchRetainedOffsets(partition_));
   if (progress_.next_offset > retained.end) {
     return context_.record.MakeRecreatedError(
@@ -61,7 +71,8 @@ Status LabelReader::OpenCursor() {
     progress_.incomplete_time = kUnknownTime;
   }
   progress_.next_offset = std::max(progress_.next_offset, retained.begin);
-  catch_up_offset_ = retained.end;
+  catch_up_offset_ = queried_end_offset_ = retained.end;
+  end_query_time_ = query_time;
   ASSIGN_OR_RETURN(cursor_, PartitionCursor::Open(client_, partition_, progress_.next_offset));
   return OkStatus();
 }
@@ -93,61 +104,96 @@ Status LabelReader::ReadMessages() {
   return OkStatus();
 }
 
+StatusOr<bool> LabelReader::CheckBacklog() {
+  if (progress_.next_offset < queried_end_offset_) return false;
+  LabelBacklog& backlog = progress_.backlog;
+  if (end_query_time_ > backlog.observed_time()) {
+    backlog.ObserveEnd(end_query_time_);
+    return true;
+  }
+  // An empty fetch queue proves no silence, since this process or its connection may have stalled.
+  if (unix_time_ > end_query_time_ && backlog.IsCheckDue(unix_time_)) {
+    ASSIGN_OR_RETURN(const OffsetRange retained, context_.brokers.FetchRetainedOffsets(partition_));
+    queried_end_offset_ = retained.end;
+    end_query_time_ = unix_time_;
+  }
+  return false;
+}
+
 StatusOr<bool> LabelReader::AddMessage(KafkaMessage message, LabelProgress& progress,
                                        std::vector<DeadLetter>& letters) {
   IngestCounts& counts = context_.counts;
   const int64_t offset = message.offset();
-  const auto is_skipped = [offset](OffsetRange range) {
+  const bool is_skipped = std::ranges::any_of(skipped_offsets_, [offset](OffsetRange range) {
     return range.begin <= offset && offset < range.end;
-  };
-  if (std::ranges::any_of(skipped_offsets_, is_skipped)) {
-    ++counts.skipped_offsets;
-    return true;
-  }
+  });
   if (IsEmptyMessage(message.value())) {
-    ++counts.empty_messages;
+    ++(is_skipped ? counts.skipped_offsets : counts.empty_messages);
     return true;
   }
   const StatusOr<LabelEvent> event = context_.parsers.parser().ParseLabelEvent(
       message.value(), message.timestamp_ms(), unix_time_);
+  if (is_skipped) {
+    if (!event.ok()) AddMalformedLabel(message, progress.latest_time, StoredLabel::kSkipped);
+    ++counts.skipped_offsets;
+    return true;
+  }
   if (!event.ok()) {
     DeadLetter letter{std::move(message), std::string(GetMessage(event.status()))};
     if (context_.dead_letters == nullptr) {
       status_ = MakeMalformedError(letter);
     } else if (progress.malformed_run_length >= kMaxMalformedRunLength) {
-      status_ = MakeError(StatusCode::kInvalidArgument,
-                          "over {} consecutive labels are malformed; at offset {}: {}. To train "
-                          "without them, give their range as --skip-offsets {}:FIRST-LAST",
-                          kMaxMalformedRunLength, offset, letter.cause, partition_.ToString());
+      status_ =
+          MakeError(StatusCode::kInvalidArgument,
+                    "over {} consecutive labels are malformed; at offset {}: {}. To train "
+                    "without them and their rows, give their range as --skip-offsets {}:FIRST-LAST",
+                    kMaxMalformedRunLength, offset, letter.cause, partition_.ToString());
     } else {
       ++progress.malformed_run_length;
+      AddMalformedLabel(letter.message, progress.latest_time, StoredLabel::kMalformed);
       letters.push_back(std::move(letter));
     }
     return !is_stopped();
   }
-  const int64_t backlog_seconds =
-      std::min(context_.options.label_delay_seconds, kMaxBacklogSeconds);
-  if (!event->id) {
-    if (event->time >= progress.latest_time) progress.backlog_end_time = 0;
-  } else if (event->time > progress.latest_time + backlog_seconds) {
-    if (unix_time_ >= progress.backlog_end_time) progress.time_before_pause = progress.latest_time;
-    progress.backlog_end_time = std::min(event->time, unix_time_) + backlog_seconds;
+  // A producer may set any timestamp, so it counts only for a message that predates the cursor.
+  int64_t arrival_time = unix_time_;
+  if (offset < catch_up_offset_ && message.timestamp_ms() > 0) {
+    arrival_time = std::min(
+        end_query_time_, std::max(message.timestamp_ms() / 1000, progress.backlog.observed_time()));
+    progress.backlog.ObserveEnd(std::min(arrival_time, end_query_time_ - 1));
   }
-  if (progress.earliest_time == 0 || event->time < progress.earliest_time) {
-    progress.earliest_time = event->time;
+  const EventTime time = event->time;
+  if (event->id) {
+    progress.backlog.AddLabel(time, progress.latest_time, arrival_time);
+  } else {
+    progress.backlog.AddHeartbeat(time, progress.latest_time);
   }
-  progress.latest_time = std::max(progress.latest_time, event->time);
-  if (progress.incomplete_time == kUnknownTime) progress.incomplete_time = progress.latest_time;
+  // A label's date leaves open when the feed began, whereas a heartbeat vouches for its date.
+  if (progress.begin_time == 0) progress.begin_time = event->id ? time.last : time.first;
+  progress.latest_time = std::max(progress.latest_time, time.first);
+  if (progress.incomplete_time == kUnknownTime) {
+    progress.incomplete_time = std::max(progress.latest_time, time.last);
+  }
   if (!event->id) {
     ++counts.heartbeats;
     return true;
   }
   progress.malformed_run_length = 0;
-  table_.AddLabel(*event->id, event->time, event->label);
+  table_.AddLabel(*event->id, time.first,
+                  event->label ? StoredLabel::kPositive : StoredLabel::kNegative);
   ASSIGN_OR_RETURN(const bool is_late, table_.IsLearned(*event->id));
   ++counts.labels;
   counts.late_labels += is_late ? 1 : 0;
   return true;
+}
+
+void LabelReader::AddMalformedLabel(const KafkaMessage& message, int64_t latest_time,
+                                    StoredLabel label) {
+  const MalformedLabel malformed = context_.parsers.parser().InspectMalformedLabel(
+      message.value(), message.timestamp_ms(), unix_time_);
+  for (const Hash128 id : malformed.ids) {
+    table_.AddLabel(id, malformed.time.value_or(latest_time), label);
+  }
 }
 
 }  // namespace neurocut::tools::ingest

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "tools/ingest/ingest_context.h"
+#include "tools/ingest/label_backlog.h"
 #include "tools/ingest/label_table.h"
 
 namespace neurocut::tools::ingest {
@@ -12,15 +13,13 @@ namespace neurocut::tools::ingest {
 // Stored in the label table with the labels that it covers.
 struct LabelProgress {
   int64_t next_offset = 0;
-  int64_t latest_time = 0;    // Of all labels and heartbeats; 0 before the first.
-  int64_t earliest_time = 0;  // Likewise.
+  int64_t latest_time = 0;  // Of all labels and heartbeats; 0 before the first.
+  // The feed wrote to this partition from this time on; 0 before the first message.
+  int64_t begin_time = 0;
   // Labels up to this time may be missing. kUnknownTime until a message follows deleted ones.
   int64_t incomplete_time = 0;
   int64_t malformed_run_length = 0;  // Since the last label.
-  // A feed that resumes may stamp its whole backlog with the present time. So until a heartbeat, or
-  // this Unix time, the partition counts as complete only up to time_before_pause.
-  int64_t backlog_end_time = 0;
-  int64_t time_before_pause = 0;
+  LabelBacklog backlog;
   ReadMark read_mark;
 };
 
@@ -46,16 +45,19 @@ class LabelReader {
   // Whether it has read everything that existed when it last connected.
   bool IsCaughtUp() const { return cursor_ && progress_.next_offset >= catch_up_offset_; }
   int64_t GetLag() const;
-  bool IsAwaitingBacklog() const { return unix_time_ < progress_.backlog_end_time; }
   // The table has every label of this partition before that time. 0 if no such time is certain.
   int64_t GetCompleteTime() const;
 
  private:
   Status OpenCursor();
   Status ReadMessages();
+  // Tells the backlog up to when the partition has been read. Returns whether it did.
+  StatusOr<bool> CheckBacklog();
   // Returns false if the partition must stop at `message`.
   StatusOr<bool> AddMessage(KafkaMessage message, LabelProgress& progress,
                             std::vector<DeadLetter>& letters);
+  // Keeps each row that `message` may name from getting another label or the default.
+  void AddMalformedLabel(const KafkaMessage& message, int64_t latest_time, StoredLabel label);
 
   IngestContext& context_;
   KafkaClient& client_;
@@ -65,6 +67,9 @@ class LabelReader {
   LabelProgress progress_;
   std::unique_ptr<PartitionCursor> cursor_;
   int64_t catch_up_offset_ = 0;
+  // The last query of the partition's end: its result, and the Unix time before it.
+  int64_t queried_end_offset_ = 0;
+  int64_t end_query_time_ = 0;
   bool is_identified_ = false;
   int64_t unix_time_ = 0;  // Before the last read.
   Status status_;

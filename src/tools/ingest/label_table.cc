@@ -30,16 +30,20 @@ rocksdb::Slice MakeKey(const Hash128& id) {
 }
 
 // A value is the time as a uint32, and then the label as a byte.
-std::array<char, 5> EncodeValue(int64_t time, bool label) {
+std::array<char, 5> EncodeValue(int64_t time, StoredLabel label) {
   const auto seconds = static_cast<uint32_t>(std::clamp<int64_t>(time, 0, UINT32_MAX));
   std::array<char, 5> value{};
   std::memcpy(value.data(), &seconds, sizeof(seconds));
-  value.back() = label ? 1 : 0;
+  value.back() = static_cast<char>(label);
   return value;
 }
 
 int64_t DecodeTime(const rocksdb::Slice& value) {
   return ByteReader(value.ToStringView()).ReadValue<uint32_t>();
+}
+
+StoredLabel DecodeLabel(const rocksdb::Slice& value) {
+  return static_cast<StoredLabel>(value[value.size() - 1]);
 }
 
 class LatestLabelOperator final : public rocksdb::AssociativeMergeOperator {
@@ -66,7 +70,7 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
   }
   bool FilterMergeOperand(int /*level*/, const rocksdb::Slice& /*key*/,
                           const rocksdb::Slice& value) const override {
-    return DecodeTime(value) < expiry_time_;
+    return DecodeTime(value) < expiry_time_ && DecodeLabel(value) <= StoredLabel::kPositive;
   }
 
  private:
@@ -160,14 +164,14 @@ StatusOr<std::unique_ptr<LabelTable>> LabelTable::Open(const std::filesystem::pa
   return std::unique_ptr<LabelTable>(new LabelTable(std::move(state)));
 }
 
-void LabelTable::AddLabel(Hash128 id, int64_t time, bool label) {
+void LabelTable::AddLabel(Hash128 id, int64_t time, StoredLabel label) {
   const auto value = EncodeValue(time, label);
   NEUROCUT_CHECK(
       state_->writes.Merge(state_->families[kLabels], MakeKey(id), ViewBytes(value)).ok());
 }
 
 void LabelTable::AddLearnedId(Hash128 id, int64_t time) {
-  const auto value = EncodeValue(time, /*label=*/false);
+  const auto value = EncodeValue(time, StoredLabel::kNegative);
   NEUROCUT_CHECK(
       state_->writes.Put(state_->families[kLearnedIds], MakeKey(id), ViewBytes(value)).ok());
 }
@@ -184,9 +188,9 @@ Status LabelTable::CommitWrites() {
   return state_->ConvertStatus(status);
 }
 
-StatusOr<std::optional<bool>> LabelTable::FindLabel(Hash128 id) const {
+StatusOr<std::optional<StoredLabel>> LabelTable::FindLabel(Hash128 id) const {
   ASSIGN_OR_RETURN(const std::string value, state_->ReadValue(kLabels, MakeKey(id)));
-  return value.empty() ? std::nullopt : std::optional(value.back() != 0);
+  return value.empty() ? std::nullopt : std::optional(DecodeLabel(value));
 }
 
 StatusOr<bool> LabelTable::IsLearned(Hash128 id) const {

@@ -1,11 +1,15 @@
 #include "tools/ingest/message_parser.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <ranges>
 
 #include "api/http/json_text.h"
 #include "base/text_lines.h"
 #include "model/categories.h"
+#include "tools/tables/cell_text.h"
 
 namespace neurocut::tools::ingest {
 namespace {
@@ -25,6 +29,43 @@ Status MakeMissingKeyError(std::string_view role, std::string_view key) {
   return MakeError(kInvalid, "the {} field {} is missing", role, api::QuoteExcerpt(key));
 }
 
+// Whether the keys have equal results of NormalizeText, which would allocate for each message.
+bool AreKeysEquivalent(std::string_view first, std::string_view second) {
+  const auto is_plain = [](std::string_view key) {
+    return std::ranges::all_of(key, absl::ascii_isgraph);
+  };
+  return is_plain(first) && is_plain(second)
+             ? absl::EqualsIgnoreCase({first.data(), first.size()}, {second.data(), second.size()})
+             : NormalizeText(first) == NormalizeText(second);
+}
+
+// Returns the size of the JSON string that `text` starts with, or of all `text` if it has no end.
+size_t MeasureQuotedText(std::string_view text) {
+  for (size_t offset = 1; offset < text.size(); offset += text[offset] == '\\' ? 2 : 1) {
+    if (text[offset] == '"') return offset + 1;
+  }
+  return text.size();
+}
+
+StatusOr<std::optional<Hash128>> HashId(std::string_view text) {
+  std::string buffer;
+  ASSIGN_OR_RETURN(const std::string_view id, model::CanonicalizeCategory(text, buffer));
+  return id.empty() ? std::nullopt : std::optional(HashBytes128(id));
+}
+
+// Damage can swap the text inside and outside of quotes, so both count.
+std::vector<Hash128> ListPossibleIds(std::string_view value) {
+  std::vector<Hash128> ids;
+  for (const std::string_view separators : {"\"", "\"'{}[]:,= \t\r\n"}) {
+    for (size_t begin = 0, end = 0; begin < value.size(); begin = end + 1) {
+      end = std::min(value.find_first_of(separators, begin), value.size());
+      const auto id = HashId(value.substr(begin, end - begin)).value_or(std::nullopt);
+      if (id) ids.push_back(*id);
+    }
+  }
+  return ids;
+}
+
 }  // namespace
 
 bool IsEmptyMessage(std::string_view value) {
@@ -36,15 +77,67 @@ MessageParser::MessageParser(const IngestOptions& options, const model::FeatureS
       transaction_parser_(MakeTransactionOptions(options, features)),
       label_event_parser_({.keeps_other_cells = true}),
       labels_(options.table.positive_value, options.table.negative_values),
-      writer_(features) {}
+      writer_(features) {
+  const ColumnMap& columns = transaction_parser_.columns();
+  for (size_t slot = 0; slot < columns.slot_count(); ++slot) {
+    quoted_names_.insert(api::QuoteExcerpt(columns.GetName(slot)));
+  }
+  for (const std::string& name : {options.table.label_column, options.id_field, options.time_field,
+                                  options.table.positive_value.value_or("")}) {
+    quoted_names_.insert(api::QuoteExcerpt(name));
+  }
+}
 
 StatusOr<Transaction> MessageParser::ParseTransaction(std::string_view value, int64_t timestamp_ms,
                                                       int64_t now) {
+  StatusOr<Transaction> transaction = ReadTransaction(value, timestamp_ms, now);
+  if (!transaction.ok()) return RemoveValues(transaction.status());
+  return transaction;
+}
+
+StatusOr<LabelEvent> MessageParser::ParseLabelEvent(std::string_view value, int64_t timestamp_ms,
+                                                    int64_t now) {
+  StatusOr<LabelEvent> event = ReadLabelEvent(value, timestamp_ms, now);
+  if (!event.ok()) return RemoveValues(event.status());
+  return event;
+}
+
+MalformedLabel MessageParser::InspectMalformedLabel(std::string_view value, int64_t timestamp_ms,
+                                                    int64_t now) {
+  MalformedLabel label;
+  if (ParseObject(label_event_parser_, value).ok()) {
+    const StatusOr<EventTime> time = ReadTime(label_event_parser_, timestamp_ms, now);
+    if (time.ok()) label.time = time->first;
+    if (const StatusOr<Hash128> id = ReadId(label_event_parser_); id.ok()) label.ids = {*id};
+  }
+  if (label.ids.empty()) label.ids = ListPossibleIds(value);
+  return label;
+}
+
+Status MessageParser::RemoveValues(const Status& error) const {
+  std::string_view text = GetMessage(error);
+  std::string cause;
+  for (size_t offset = 0; (offset = text.find('"')) != std::string_view::npos;) {
+    const std::string_view quoted = text.substr(offset, MeasureQuotedText(text.substr(offset)));
+    cause.append(text.substr(0, offset)).append(quoted_names_.contains(quoted) ? quoted : "<text>");
+    text.remove_prefix(offset + quoted.size());
+  }
+  // Only the commands that read files have that option.
+  cause.append(text.substr(0, text.find("; use --decimal-comma")));
+  return {error.code(), cause};
+}
+
+StatusOr<Transaction> MessageParser::ReadTransaction(std::string_view value, int64_t timestamp_ms,
+                                                     int64_t now) {
   RETURN_IF_ERROR(ParseObject(transaction_parser_, value));
-  Transaction transaction{.time = timestamp_ms / 1000, .label = row_.label, .weight = row_.weight};
+  Transaction transaction{.time = timestamp_ms / 1000,
+                          .first_time = timestamp_ms / 1000,
+                          .label = row_.label,
+                          .weight = row_.weight};
   if (options_.has_label_join() || options_.start_time || !options_.time_field.empty()) {
     ASSIGN_OR_RETURN(const EventTime time, ReadTime(transaction_parser_, timestamp_ms, now));
     transaction.time = time.last;
+    transaction.first_time = time.first;
   }
   if (options_.has_label_join()) {
     ASSIGN_OR_RETURN(transaction.id, ReadId(transaction_parser_));
@@ -66,11 +159,11 @@ StatusOr<Transaction> MessageParser::ParseTransaction(std::string_view value, in
   return transaction;
 }
 
-StatusOr<LabelEvent> MessageParser::ParseLabelEvent(std::string_view value, int64_t timestamp_ms,
-                                                    int64_t now) {
+StatusOr<LabelEvent> MessageParser::ReadLabelEvent(std::string_view value, int64_t timestamp_ms,
+                                                   int64_t now) {
   RETURN_IF_ERROR(ParseObject(label_event_parser_, value));
   ASSIGN_OR_RETURN(const EventTime time, ReadTime(label_event_parser_, timestamp_ms, now));
-  LabelEvent event{.time = time.first};
+  LabelEvent event{.time = time};
   // With any further key, a label with misspelled keys would pass for a heartbeat.
   const size_t heartbeat_key_count = options_.time_field.empty() ? 0 : 1;
   if (row_.other_cells.size() + row_.nested_keys.size() == heartbeat_key_count) return event;
@@ -94,23 +187,26 @@ Status MessageParser::ParseObject(JsonRowParser& parser, std::string_view value)
 
 StatusOr<std::string_view> MessageParser::FindCell(const JsonRowParser& parser,
                                                    const std::string& key) const {
-  const auto count = std::ranges::count(row_.other_cells | std::views::keys, key);
-  if (count > 1) return MakeError(kInvalid, "the key {} is repeated", api::QuoteExcerpt(key));
-  if (count == 1) {
-    return std::ranges::find_if(row_.other_cells, [&](auto cell) { return cell.first == key; })
-        ->second;
+  // Keys match as in ColumnMap. But beside its exact spelling, "ID" may well be another id.
+  const bool has_exact_key = key != options_.table.label_column &&
+                             std::ranges::count(row_.other_cells | std::views::keys, key) > 0;
+  std::optional<std::string_view> result;
+  for (const auto& [cell_key, text] : row_.other_cells) {
+    if (has_exact_key ? cell_key != key : !AreKeysEquivalent(cell_key, key)) continue;
+    if (result) return MakeError(kInvalid, "the key {} is repeated", api::QuoteExcerpt(key));
+    result = text;
   }
+  if (result) return *result;
   const std::optional<size_t> slot = parser.columns().FindSlot(key);
   return slot && *slot < row_.values.size() ? row_.values[*slot] : std::string_view();
 }
 
 StatusOr<Hash128> MessageParser::ReadId(const JsonRowParser& parser) const {
   ASSIGN_OR_RETURN(const std::string_view text, FindCell(parser, options_.id_field));
-  std::string buffer;
-  const StatusOr<std::string_view> id = model::CanonicalizeCategory(text, buffer);
+  const StatusOr<std::optional<Hash128>> id = HashId(text);
   RETURN_IF_ERROR(AddContext(id.status(), "the id"));
-  if (id->empty()) return MakeMissingKeyError("id", options_.id_field);
-  return HashBytes128(*id);
+  if (!*id) return MakeMissingKeyError("id", options_.id_field);
+  return **id;
 }
 
 StatusOr<EventTime> MessageParser::ReadTime(const JsonRowParser& parser, int64_t timestamp_ms,
@@ -125,7 +221,7 @@ StatusOr<EventTime> MessageParser::ReadTime(const JsonRowParser& parser, int64_t
   }
   // Such a label would close every window, and such a transaction would block its partition.
   if (options_.has_label_join() && time.IsInFuture(now)) {
-    return MakeError(kInvalid, "the event time {} is in the future", FormatEventTime(time.first));
+    return Status(kInvalid, "the event time is in the future");
   }
   return time;
 }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,7 +17,9 @@ namespace neurocut::tools::ingest {
 
 struct Transaction {
   std::string json;  // An element of a request's "transactions".
+  // The last and the first second that its event time may stand for. They differ for a date.
   int64_t time = 0;
+  int64_t first_time = 0;
   bool label = false;  // With a label join, a message of the labels topic may replace it.
   float weight = 1;
   bool has_joined_label = false;
@@ -25,16 +28,23 @@ struct Transaction {
 };
 
 struct LabelEvent {
-  int64_t time = 0;
+  EventTime time;
   std::optional<Hash128> id;  // Absent for a heartbeat.
   bool label = false;
+};
+
+// What can be read of a malformed message of the labels topic.
+struct MalformedLabel {
+  std::optional<int64_t> time;
+  std::vector<Hash128> ids;  // Its id, or else each string and word that could be one.
 };
 
 // Whether `value` holds only white space, like a tombstone.
 bool IsEmptyMessage(std::string_view value);
 
 // Reads a message like a line of a JSON Lines file. It accepts any bytes, and an error is the cause
-// for the dead-letter topic. Not thread-safe.
+// for the dead-letter topic. No error has a part of the message other than a key that the model or
+// the options name, so errors may be logged. Not thread-safe.
 class MessageParser {
  public:
   // `options` must outlive this object.
@@ -43,6 +53,9 @@ class MessageParser {
   // `timestamp_ms` is Kafka's, and `now` is the Unix time.
   StatusOr<Transaction> ParseTransaction(std::string_view value, int64_t timestamp_ms, int64_t now);
   StatusOr<LabelEvent> ParseLabelEvent(std::string_view value, int64_t timestamp_ms, int64_t now);
+  MalformedLabel InspectMalformedLabel(std::string_view value, int64_t timestamp_ms, int64_t now);
+  // Returns `error` with a placeholder for each quoted text that is no known key or option value.
+  Status RemoveValues(const Status& error) const;
 
   // The model's fields that no transaction has had so far.
   std::vector<std::string> ListMissingFields() const {
@@ -50,6 +63,8 @@ class MessageParser {
   }
 
  private:
+  StatusOr<Transaction> ReadTransaction(std::string_view value, int64_t timestamp_ms, int64_t now);
+  StatusOr<LabelEvent> ReadLabelEvent(std::string_view value, int64_t timestamp_ms, int64_t now);
   Status ParseObject(JsonRowParser& parser, std::string_view value);
   // These read the object that `parser` has just parsed. FindCell returns "" for an absent key.
   StatusOr<std::string_view> FindCell(const JsonRowParser& parser, const std::string& key) const;
@@ -62,6 +77,7 @@ class MessageParser {
   JsonRowParser label_event_parser_;
   LabelParser labels_;
   const TransactionWriter writer_;
+  std::set<std::string, std::less<>> quoted_names_;  // Those that an error may have.
   uint64_t message_count_ = 0;
   std::string text_;
   TableRow row_;

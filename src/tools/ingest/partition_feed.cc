@@ -37,6 +37,9 @@ Status PartitionFeed::OpenFeed() {
   ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));
   RETURN_IF_ERROR(context_.record.CheckLearnedMessages(partition_.index));
   ASSIGN_OR_RETURN(CheckedPlan plan, FetchCheckedPlan(context_, partition_.index));
+  // The plan's no_rollback_after covers any rollback after this query.
+  ASSIGN_OR_RETURN(const bool is_undecided, context_.record.FetchHasUndecidedRollback());
+  if (is_undecided) return MakeRollbackError(context_);
   segments_ = std::move(plan.segments);
   no_rollback_after_ = plan.no_rollback_after;
   applied_end_offset_ = open_batch_end_ = segments_.front().offsets.begin;
@@ -79,16 +82,14 @@ void PartitionFeed::StopAt(int64_t offset, const Status& cause) {
 
 StatusOr<std::optional<int64_t>> PartitionFeed::PeekRowTime() {
   if (!next_row_) RETURN_IF_ERROR(CloseAfterError(ReadNextRow()));
-  if (!next_row_ || is_stopped() || !unsent_batches_.empty() || IsHeldByLabels()) {
-    return std::nullopt;
-  }
-  const int64_t time = next_row_->transaction.time;
-  if (const Status status = join_ ? join_->CheckLabelsAvailable(time) : OkStatus(); !status.ok()) {
+  if (!next_row_ || is_stopped() || !unsent_batches_.empty()) return std::nullopt;
+  const Transaction& row = next_row_->transaction;
+  if (const Status status = join_ ? join_->CheckLabelsAvailable(row) : OkStatus(); !status.ok()) {
     const int64_t offset = next_row_->message.offset();
     StopAt(offset, AddContext(status, fmt::format("offset {}", offset)));
     return std::nullopt;
   }
-  return time;
+  return IsHeldByLabels() ? std::nullopt : std::optional(row.time);
 }
 
 Status PartitionFeed::ReadNextRow() {
@@ -130,16 +131,28 @@ void PartitionFeed::AddMessage(KafkaMessage message, StatusOr<Transaction> trans
     ++open_batch_end_;
     return;
   }
-  if (transaction.ok() && transaction->time >= context_.options.start_time.value_or(INT64_MIN)) {
-    next_row_.emplace(std::move(message), *std::move(transaction));
+  if (!transaction.ok()) {
+    AddMalformedMessage({std::move(message), std::string(GetMessage(transaction.status()))});
     return;
   }
-  if (transaction.ok()) {
+  const int64_t start_time = context_.record.GetStartTime();
+  if (transaction->first_time >= start_time) {
+    next_row_.emplace(std::move(message), *std::move(transaction));
+  } else if (transaction->time < start_time) {
     ++open_batch_.skipped_offset_count;
     ++open_batch_end_;
-    return;
+  } else {
+    StopAt(message.offset(),
+           MakeError(StatusCode::kInvalidArgument,
+                     "offset {}: its time is too coarse to tell whether it precedes the start "
+                     "time. To skip such rows, give --start-time {}. To learn them, give "
+                     "--start-time {}",
+                     message.offset(), FormatEventTime(transaction->time + 1),
+                     FormatEventTime(transaction->first_time)));
   }
-  DeadLetter letter{std::move(message), std::string(GetMessage(transaction.status()))};
+}
+
+void PartitionFeed::AddMalformedMessage(DeadLetter letter) {
   if (context_.dead_letters == nullptr) {
     StopAt(letter.message.offset(), MakeMalformedError(letter));
     return;
@@ -154,7 +167,20 @@ void PartitionFeed::AddMessage(KafkaMessage message, StatusOr<Transaction> trans
 }
 
 Status PartitionFeed::TakeRow() {
-  if (join_ != nullptr) RETURN_IF_ERROR(join_->SetLabel(next_row_->transaction));
+  if (join_ != nullptr) {
+    ASSIGN_OR_RETURN(const StoredLabel label, join_->SetLabel(next_row_->transaction));
+    if (label == StoredLabel::kMalformed) {
+      StreamRow row = *std::exchange(next_row_, std::nullopt);
+      AddMalformedMessage({std::move(row.message), "its label in the labels topic is malformed"});
+      return OkStatus();
+    }
+    if (label == StoredLabel::kSkipped) {
+      next_row_.reset();
+      ++open_batch_.skipped_offset_count;
+      ++open_batch_end_;
+      return OkStatus();
+    }
+  }
   open_batch_bytes_ += next_row_->message.value().size();
   open_batch_.rows.push_back(*std::exchange(next_row_, std::nullopt));
   ++open_batch_end_;
@@ -192,7 +218,7 @@ bool PartitionFeed::IsAwaitingFetch(TimePoint now) const {
 }
 
 std::optional<StreamBatch> PartitionFeed::TakeUnsentBatch(TimePoint now) {
-  if (unsent_batches_.empty() || now < retry_time_) return std::nullopt;
+  if (!HasUnsentBatch(now)) return std::nullopt;
   StreamBatch batch = std::move(unsent_batches_.front());
   unsent_batches_.pop_front();
   if (!batch.dead_letters.empty()) {
@@ -257,7 +283,8 @@ Status PartitionFeed::HandleRefusal(StreamBatch batch, const Status& refusal) {
   }
   // This fails too if the cause is not the row, but another cluster or lost commits.
   RETURN_IF_ERROR(context_.record.FetchPlan(partition_.index).status());
-  DeadLetter letter{std::move(batch.rows.front().message), std::string(GetMessage(refusal))};
+  DeadLetter letter{std::move(batch.rows.front().message),
+                    std::string(GetMessage(context_.parsers.parser().RemoveValues(refusal)))};
   if (context_.dead_letters == nullptr) {
     StopAt(letter.message.offset(), MakeMalformedError(letter));
     return OkStatus();

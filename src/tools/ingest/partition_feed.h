@@ -27,13 +27,18 @@ class PartitionFeed {
 
   // Returns the event time of the next row, or nullopt if none can be added to a batch now.
   StatusOr<std::optional<int64_t>> PeekRowTime();
-  // Adds the row that PeekRowTime has found to the open batch.
+  // Adds the row that PeekRowTime has found to the open batch, unless its label is malformed.
   Status TakeRow();
   // Ends the open batch before the next row.
   void FinishBatch();
   // Whether rows of other partitions should wait for this one's, which are on their way.
   bool IsAwaitingFetch(TimePoint now) const;
 
+  // Discards what has been read but not sent. The feed then opens again.
+  void CloseFeed();
+  bool HasUnsentBatch(TimePoint now) const {
+    return !unsent_batches_.empty() && now >= retry_time_;
+  }
   // Each returned batch must be passed to HandleOutcome.
   std::optional<StreamBatch> TakeUnsentBatch(TimePoint now);
   Status HandleOutcome(StreamBatch batch, const Status& outcome, bool is_duplicate);
@@ -54,11 +59,11 @@ class PartitionFeed {
   Status CheckIdlePlan();
   // Closes the feed after a transient error, and returns any other.
   Status CloseAfterError(const Status& error);
-  void CloseFeed();
   // No further message is read. Of several causes, that with the lowest offset is kept.
   void StopAt(int64_t offset, const Status& cause);
   Status ReadNextRow();
   void AddMessage(KafkaMessage message, StatusOr<Transaction> transaction);
+  void AddMalformedMessage(DeadLetter letter);
   void FinishBatchAt(int64_t end_offset);
   Status HandleConflict(const StreamBatch& batch);
   Status HandleRefusal(StreamBatch batch, const Status& refusal);

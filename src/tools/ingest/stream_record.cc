@@ -1,6 +1,7 @@
 #include "tools/ingest/stream_record.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -9,13 +10,16 @@
 #include "base/bytes.h"
 #include "base/error_name.h"
 #include "base/hash128.h"
+#include "tools/file_training/event_time.h"
 
 namespace neurocut::tools::ingest {
 namespace {
 
 constexpr std::string_view kNewStreamAdvice =
-    "If its messages are new, give another --stream-name. If some were learned already, also give "
-    "--start-time";
+    "Another --stream-name reads every partition from its oldest message. Give it alone only if "
+    "all messages of all partitions are new, and otherwise with a --start-time after the learned "
+    "ones";
+constexpr const char* kAnyStreamProducerId = "kafka::any";
 
 OffsetRanges ConvertRanges(const std::vector<ProducerDescription::Range>& sequences) {
   OffsetRanges ranges;
@@ -58,7 +62,85 @@ PartitionPlan PlanPartition(int64_t start_offset,
   return plan;
 }
 
+Status StreamRecord::CheckOptions() {
+  const std::string producer_id = fmt::format("kafka:{}:options", options_.stream_name);
+  StreamOptions own = StreamOptions::Create(options_);
+  ASSIGN_OR_RETURN(ProducerDescription producer, FetchProducer(producer_id));
+  if (producer.ranges.empty()) {
+    // A stream that release 622ba7d2 or an earlier one began has no stored options.
+    ASSIGN_OR_RETURN(const auto stream, FetchProducer("kafka:" + options_.stream_name));
+    if (stream.ranges.empty()) RETURN_IF_ERROR(CheckRowsAreNew());
+    RETURN_IF_ERROR(CreateProducer(kAnyStreamProducerId, 0, ""));
+    RETURN_IF_ERROR(CreateProducer(producer_id, 0, ViewBytes(std::array{own})));
+    ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
+  }
+  if (producer.ranges.empty()) return absl::UnavailableError("the stream's options are not stored");
+  own.start_time = ByteReader(producer.metadata).ReadValue<StreamOptions>().start_time;
+  const auto list_differences = [&] {
+    return own.ListDifferences(ByteReader(producer.metadata).ReadValue<StreamOptions>());
+  };
+  const uint64_t revision = producer.ranges.back().last + 1;
+  const bool may_change =
+      options_.options_revision == revision ||
+      (options_.omits_weight_field && list_differences() == std::vector{kWeightOptionName});
+  if (may_change && !stored_options_ && !list_differences().empty()) {
+    RETURN_IF_ERROR(ClaimSequences(producer_id, revision, revision, ViewBytes(std::array{own})));
+    ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
+  }
+  if (const std::vector<std::string_view> names = list_differences(); !names.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the stream {} is learned with other values of {}. Give the same values. To "
+                     "change them for all of its processes, give --change-options {}",
+                     options_.stream_name, fmt::join(names, ", "), producer.ranges.back().last + 1);
+  }
+  stored_options_ = own;
+  return OkStatus();
+}
+
+Status StreamRecord::CheckRowsAreNew() {
+  if (options_.start_time || options_.assumes_new_rows) return OkStatus();
+  ASSIGN_OR_RETURN(wire::LearnedRowsReply reply, QueryLearnedRows(client_));
+  const std::string time_column = reply.declaration().time_column();
+  wire::LearnedRowsQuery query;
+  query.mutable_horizon()->set_time_column(time_column);
+  query.mutable_horizon()->set_ignores_learned_until(true);
+  ASSIGN_OR_RETURN(reply, QueryLearnedRows(client_, query));
+  const wire::LearnedRowsReply::Horizon& horizon = reply.horizon();
+  // Other streams' rows do not count: they come from another topic, or the new name is a statement.
+  ASSIGN_OR_RETURN(const ProducerDescription any_stream, FetchProducer(kAnyStreamProducerId));
+  const bool has_untimed_rows = horizon.has_untimed_file_rows() ||
+                                horizon.has_untimed_expired_rows() ||
+                                (horizon.has_untimed_stream_rows() && any_stream.ranges.empty());
+  if (!has_untimed_rows && !horizon.has_time()) return OkStatus();
+  const std::string advice = has_untimed_rows ? "a --start-time after them"
+                                              : fmt::format("--time-field {} --start-time {}",
+                                                            api::QuoteExcerpt(time_column),
+                                                            FormatEventTime(horizon.time() + 1));
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the stream {} is new, but the model has learned rows that the topic {} may "
+                   "repeat. To skip them, give {}. If it repeats none, give --assume new",
+                   options_.stream_name, options_.topic, advice);
+}
+
+StatusOr<bool> StreamRecord::FetchHasUndecidedRollback() {
+  ASSIGN_OR_RETURN(const wire::LearnedRowsReply reply, QueryLearnedRows(client_));
+  const uint64_t version = reply.last_rollback_version();
+  const std::optional<RollbackDecision>& decision = options_.rollback_decision;
+  if (version == checked_rollback_version_ ||
+      (decision && version <= decision->version && decision->version <= reply.version())) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const int32_t partition_count, brokers_.FetchPartitionCount(options_.topic));
+  for (int32_t index = 0; index < partition_count; ++index) {
+    ASSIGN_OR_RETURN(const PartitionPlan plan, FetchPlan(index));
+    if (plan.HasUndoneOffsets()) return true;
+  }
+  checked_rollback_version_ = version;
+  return false;
+}
+
 Status StreamRecord::CheckBrokerCluster() {
+  RETURN_IF_ERROR(CheckOptions());
   ASSIGN_OR_RETURN(const int32_t partition_count, brokers_.FetchPartitionCount(options_.topic));
   const std::string cluster_id = brokers_.GetClusterId();
   const std::string metadata(ViewBytes(std::array{HashBytes128(cluster_id)}));
@@ -105,9 +187,13 @@ Status StreamRecord::CheckWeightField() {
 }
 
 StatusOr<bool> StreamRecord::CheckPartitionIdentity(const TopicPartition& partition) {
+  std::string topic_prefix;
+  if (partition.topic != options_.topic) {
+    const std::optional<int64_t>& time = options_.labels_complete_time;
+    topic_prefix = time ? fmt::format("labels:{}:", *time) : "labels:";
+  }
   const std::string producer_id =
-      fmt::format("kafka:{}:{}{}:first", options_.stream_name,
-                  partition.topic == options_.topic ? "" : "labels:", partition.index);
+      fmt::format("kafka:{}:{}{}:first", options_.stream_name, topic_prefix, partition.index);
   ASSIGN_OR_RETURN(ProducerDescription producer, FetchProducer(producer_id));
   if (producer.ranges.empty()) {
     ASSIGN_OR_RETURN(const OffsetRange retained, brokers_.FetchRetainedOffsets(partition));
@@ -169,11 +255,15 @@ std::string StreamRecord::GetProducerId(int32_t partition_index, uint32_t genera
 
 Status StreamRecord::MakeRecreatedError(const TopicPartition& partition,
                                         std::string_view evidence) const {
-  return MakeError(StatusCode::kDataLoss,
-                   "the topic {} was recreated or truncated, or is not the one that the stream {} "
-                   "began with: its partition {} {}. {}",
-                   partition.topic, options_.stream_name, partition.index, evidence,
-                   kNewStreamAdvice);
+  const std::string cause = fmt::format(
+      "the topic {} was recreated or truncated, or is not the one that the stream {} began with: "
+      "its partition {} {}",
+      partition.topic, options_.stream_name, partition.index, evidence);
+  // A new stream name would also repeat the transactions topic.
+  if (partition.topic != options_.topic) {
+    return AttachErrorName(absl::DataLossError(cause), kLabelsTopicReplaced);
+  }
+  return MakeError(StatusCode::kDataLoss, "{}. {}", cause, kNewStreamAdvice);
 }
 
 StatusOr<ProducerDescription> StreamRecord::FetchProducer(const std::string& producer_id) {
@@ -181,10 +271,10 @@ StatusOr<ProducerDescription> StreamRecord::FetchProducer(const std::string& pro
   return std::move(producers.front());
 }
 
-Status StreamRecord::CreateProducer(const std::string& producer_id, int64_t last_sequence,
-                                    std::string_view metadata) {
-  std::string body = fmt::format(R"({{"producer_id":"{}","sequence":0,"last_sequence":{})",
-                                 producer_id, last_sequence);
+Status StreamRecord::ClaimSequences(const std::string& producer_id, int64_t first_sequence,
+                                    int64_t last_sequence, std::string_view metadata) {
+  std::string body = fmt::format(R"({{"producer_id":"{}","sequence":{},"last_sequence":{})",
+                                 producer_id, first_sequence, last_sequence);
   if (!metadata.empty()) {
     body += fmt::format(R"(,"producer_metadata":"{}")",
                         absl::BytesToHexString({metadata.data(), metadata.size()}));

@@ -1,13 +1,18 @@
 // What the neurocut cluster records about a stream, in the producers "kafka:NAME:...".
 //
+//   kafka::any                   Exists once any stream has stored its options.
+//   kafka:NAME:options           Its metadata are the StreamOptions, and its last sequence is their
+//                                revision.
 //   kafka:NAME                   Its metadata identifies the broker cluster.
 //   kafka:NAME:P:start           Claims the offsets that were deleted before the stream began.
 //   kafka:NAME:P:first           Its metadata identifies the partition by an early message.
 //   kafka:NAME:labels:P:first    The same for a partition of the labels topic.
+//   kafka:NAME:labels:T:P:first  The same with --labels-complete-from, whose Unix time is T.
 //   kafka:NAME:P                 Generation 0: the offsets are its sequences. Its metadata is the
 //                                ReadMark of its highest batch, followed by the first
 //                                kMaxStoredWeightFieldBytes of that batch's weight field, if any.
 //   kafka:NAME:P:G               Generation G: offsets that rollbacks have undone in all before it.
+//                                A pause of generation 0 applies to it too.
 #pragma once
 
 #include <cstdint>
@@ -19,11 +24,15 @@
 #include "tools/client/blocking_client.h"
 #include "tools/file_training/cluster_queries.h"
 #include "tools/ingest/read_mark.h"
+#include "tools/ingest/stream_options.h"
 
 namespace neurocut::tools::ingest {
 
 inline constexpr size_t kMaxStoredWeightFieldBytes =
     runtime::kMaxProducerMetadataBytes - sizeof(ReadMark);
+
+// The error name of MakeRecreatedError for the labels topic. Its receiver adds the advice.
+inline constexpr std::string_view kLabelsTopicReplaced = "labels_topic_replaced";
 
 // Consecutive offsets that the model lacks.
 struct Segment {
@@ -56,8 +65,16 @@ class StreamRecord {
   StreamRecord(const IngestOptions& options, BlockingClient& client, BrokerQueries& brokers)
       : options_(options), client_(client), brokers_(brokers) {}
 
-  // Records a new stream. For a known one, fails if the brokers belong to another cluster.
+  // Records a new stream. For a known one, fails if the brokers belong to another cluster. It
+  // includes CheckOptions.
   Status CheckBrokerCluster();
+  // Stores the options of a new stream, but fails if that stream may repeat learned rows. For a
+  // known one, fails if the stored options differ, unless a first call is entitled to change them.
+  Status CheckOptions();
+  // Rows before it are skipped. Requires a successful CheckOptions.
+  int64_t GetStartTime() const { return options_.start_time.value_or(stored_options_->start_time); }
+  // Whether a rollback that the options do not decide has undone offsets of any partition.
+  StatusOr<bool> FetchHasUndecidedRollback();
   // Fails if a partition was last learned with a weight field, and the options have neither one nor
   // omits_weight_field.
   Status CheckWeightField();
@@ -73,14 +90,22 @@ class StreamRecord {
   Status MakeRecreatedError(const TopicPartition& partition, std::string_view evidence) const;
 
  private:
+  Status CheckRowsAreNew();
   StatusOr<ProducerDescription> FetchProducer(const std::string& producer_id);
   // Creates the producer with a batch without rows, unless it exists.
   Status CreateProducer(const std::string& producer_id, int64_t last_sequence,
-                        std::string_view metadata);
+                        std::string_view metadata) {
+    return ClaimSequences(producer_id, 0, last_sequence, metadata);
+  }
+  // Sends a batch without rows, which changes nothing if one of the sequences is applied.
+  Status ClaimSequences(const std::string& producer_id, int64_t first_sequence,
+                        int64_t last_sequence, std::string_view metadata);
 
   const IngestOptions& options_;
   BlockingClient& client_;
   BrokerQueries& brokers_;
+  std::optional<StreamOptions> stored_options_;  // Set by a successful CheckOptions.
+  uint64_t checked_rollback_version_ = 0;        // It has left no undone offsets.
 };
 
 // Whether the same action may succeed later, with no change of this process's options.

@@ -82,6 +82,7 @@ def test_guide_leads_from_a_topic_to_scores(tmp_path, manage_cluster):
         now = time.time()
         broker.create_topic("unlabelled-payments")[0].append_values(rows, now - 8 * DAY)
         (labels,) = broker.create_topic("chargebacks")
+        labels.append_values([{}], now - 9 * DAY)
         labels.append_values([re.findall(r"```json\n(.*)", GUIDE)[1].encode()], now - DAY)
         labels.append_values([{}])
         assert "Learned 100 rows, 1 positive" in follow_until(join_command, 4200)

@@ -42,18 +42,26 @@ def append_heartbeat(partition, day):
     partition.append_values([{"time": START + day * DAY}])
 
 
+def create_labels_topic(stream, partition_count=1):
+    """The feed begins with the first payment."""
+    partitions = stream.broker.create_topic("chargebacks", partition_count)
+    append_heartbeat(partitions[0], 0)
+    return partitions
+
+
 def select_frauds(rows):
     return [row for row in rows if row["fraud"]]
 
 
 def test_stalled_labels_partition_stops_training(join):
     (payments,) = join.broker.create_topic("payments")
-    labels = join.broker.create_topic("chargebacks", 2)
+    labels = create_labels_topic(join, 2)
     early = append_payments(join, payments, 0, 100, score=0.25)
     later = append_payments(join, payments, 5, 100)
     append_heartbeat(labels[0], 100)
     assert "chargebacks:1 has no label or heartbeat\n" in join.run_ingest()
     append_labels(labels[1], 7, select_frauds(early))
+    append_heartbeat(labels[1], 7)
     assert "chargebacks:1 has no label or heartbeat after 2023-11-21T22:13:20" in join.run_ingest()
     join.check_model()
 
@@ -101,7 +109,7 @@ def test_stalled_labels_partition_stops_training(join):
 
 def test_last_label_counts_after_a_kill_and_with_a_rebuilt_table(join, tmp_path):
     (payments,) = join.broker.create_topic("payments")
-    first, second = join.broker.create_topic("chargebacks", 2)
+    first, second = create_labels_topic(join, 2)
     rounds = [append_payments(join, payments, 10 * index, 30) for index in range(4)]
     for rows in rounds:
         inverted = [row | {"fraud": 1 - row["fraud"]} for row in rows]
@@ -139,6 +147,7 @@ def test_kafka_timestamps_and_spellings_of_ids_and_labels(join):
     (labels,) = join.broker.create_topic("chargebacks")
     keys = [row["key"] for row in join.rows.create_rows(3)]
     payments.append_values([{"key": key, "id": 40 + i} for i, key in enumerate(keys)], START)
+    labels.append_values([{}], START)
     labels.append_values([{"id": "40", "fraud": "YES"}, {"id": 41.0, "fraud": "yes"}], START + 90)
     assert "Learned 0 rows" in join.run_ingest()
     labels.append_values([{}], START + 91)
@@ -152,8 +161,9 @@ def test_backlog_of_a_resumed_feed_closes_no_window_before_its_heartbeat(join):
     (payments,) = join.broker.create_topic("payments")
     (labels,) = join.broker.create_topic("chargebacks")
     rows = join.rows.create_rows(100, is_expected=False)
-    payments.append_values([{"key": r["key"], "id": r["key"]} for r in rows], time.time() - 9 * DAY)
-    labels.append_values([{}], time.time() - 9 * DAY)
+    stall_time = time.time() - 9 * DAY
+    payments.append_values([{"key": r["key"], "id": r["key"]} for r in rows], stall_time)
+    labels.append_values([{}], stall_time)
     backlog = [{"id": row["key"], "fraud": 1} for row in select_frauds(rows)]
     for part in backlog[:2], backlog[2:]:
         labels.append_values(part)
@@ -167,7 +177,7 @@ def test_backlog_of_a_resumed_feed_closes_no_window_before_its_heartbeat(join):
 
 def test_malformed_labels_close_no_window(join):
     (payments,) = join.broker.create_topic("payments")
-    (labels,) = join.broker.create_topic("chargebacks")
+    (labels,) = create_labels_topic(join)
     (dead_letters,) = join.broker.create_topic("dead")
     rows = append_payments(join, payments, 0, 20)
     append_labels(labels, 1, select_frauds(rows))
@@ -179,7 +189,7 @@ def test_malformed_labels_close_no_window(join):
     causes = [headers["neurocut.cause"] for _, _, headers in dead_letters.list_records()]
     assert causes == [
         'the id field "id" is missing',
-        "the event time 2100-01-01T00:00:00 is in the future",
+        "the event time is in the future",
         'the label field "fraud" is missing',
     ]
 
@@ -189,13 +199,13 @@ def test_malformed_labels_close_no_window(join):
         assert "consecutive labels" in join.run_ingest(dead_letter_topic="dead", exit_status=1)
     join.check_model()
     join.run_ingest(skip_offsets=f"chargebacks:0:{offset}-{offset + 202}")
-    join.rows.expect_rows(rows)
+    join.rows.expect_rows(row for row in rows if row["key"] != "k1")
     join.check_model()
 
 
 def test_label_in_a_payment_replaces_the_default(join):
     (payments,) = join.broker.create_topic("payments")
-    (labels,) = join.broker.create_topic("chargebacks")
+    (labels,) = create_labels_topic(join)
     for own_label, expected_label in (1, 1), (True, 1), (0, 0), (None, 0), ("pending", 0):
         (row,) = append_payments(join, payments, 0, 1, fraud=own_label)
         join.rows.expect_rows([row | {"fraud": expected_label}])
@@ -240,6 +250,7 @@ def test_labels_that_retention_has_deleted_teach_no_negatives(join):
     append_heartbeat(labels, 2)
     rows = append_payments(join, payments, 3, 20)
     append_labels(labels, 20, select_frauds(rows))
+    append_heartbeat(labels, 20)
     output = join.run_ingest(exit_status=1)
     join.check_model()
     start_time = re.search(r"retention may have deleted labels .* --start-time (\S+)", output)[1]

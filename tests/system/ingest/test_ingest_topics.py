@@ -17,7 +17,7 @@ MALFORMED_VALUES = {
     b'[{"key": "a", "fraud": 0}]': "expected a JSON object",
     b"\0\0\0\0\1\2a": "schema registry",
     b'{"key": "a"}': '"fraud" is missing',
-    b'{"key": "a", "fraud": "pending"}': '"pending" is not 0, 1',
+    b'{"key": "a", "fraud": "pending"}': "label <text> is not 0, 1",
     b'{"key": "a", "fraud": null}': "label is absent",
     b'{"key": "a", "amount": "12 EUR", "fraud": 0}': '"amount"',
     b'{"key": {"a": 1}, "fraud": 0}': "object or an array",

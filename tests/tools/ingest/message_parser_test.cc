@@ -39,7 +39,7 @@ TEST(MessageParserTest, DateKeepsAWindowOpenForItsWholeDay) {
   const std::string value = R"({"id":1,"customer":"c","time":"2024-01-02","fraud":1})";
   const auto transaction = parser.ParseTransaction(value, 0, kNow);
   const auto label = parser.ParseLabelEvent(value, 0, kNow);
-  EXPECT_EQ(transaction->time - label->time, 86'399);
+  EXPECT_EQ(transaction->time - label->time.first, 86'399);
   EXPECT_EQ(transaction->id, label->id);
 }
 
