@@ -69,6 +69,7 @@ Status LabelReader::OpenCursor() {
   }
   if (!SubtractRanges({{progress_.next_offset, retained.begin}}, skipped_offsets_).empty()) {
     progress_.incomplete_time = kUnknownTime;
+    progress_.deletion.StartSample();
   }
   progress_.next_offset = std::max(progress_.next_offset, retained.begin);
   catch_up_offset_ = queried_end_offset_ = retained.end;
@@ -155,36 +156,44 @@ StatusOr<bool> LabelReader::AddMessage(KafkaMessage message, LabelProgress& prog
     }
     return !is_stopped();
   }
-  // A producer may set any timestamp, so it counts only for a message that predates the cursor.
-  int64_t arrival_time = unix_time_;
-  if (offset < catch_up_offset_ && message.timestamp_ms() > 0) {
-    arrival_time = std::min(
-        end_query_time_, std::max(message.timestamp_ms() / 1000, progress.backlog.observed_time()));
-    progress.backlog.ObserveEnd(std::min(arrival_time, end_query_time_ - 1));
-  }
-  const EventTime time = event->time;
-  if (event->id) {
-    progress.backlog.AddLabel(time, progress.latest_time, arrival_time);
-  } else {
-    progress.backlog.AddHeartbeat(time, progress.latest_time);
-  }
-  // A label's date leaves open when the feed began, whereas a heartbeat vouches for its date.
-  if (progress.begin_time == 0) progress.begin_time = event->id ? time.last : time.first;
-  progress.latest_time = std::max(progress.latest_time, time.first);
-  if (progress.incomplete_time == kUnknownTime) {
-    progress.incomplete_time = std::max(progress.latest_time, time.last);
-  }
+  AddEventTime(message, *event, progress);
   if (!event->id) {
     ++counts.heartbeats;
     return true;
   }
   progress.malformed_run_length = 0;
-  table_.AddLabel(*event->id, time.first,
+  table_.AddLabel(*event->id, event->time.first,
                   event->label ? StoredLabel::kPositive : StoredLabel::kNegative);
   ASSIGN_OR_RETURN(const bool is_late, table_.IsLearned(*event->id));
   ++counts.labels;
   counts.late_labels += is_late ? 1 : 0;
   return true;
+}
+
+void LabelReader::AddEventTime(const KafkaMessage& message, const LabelEvent& event,
+                               LabelProgress& progress) const {
+  const int64_t timestamp = std::max<int64_t>(0, message.timestamp_ms() / 1000);
+  // A label's date leaves open when the feed began, whereas a heartbeat vouches for its date.
+  if (progress.begin_time == 0) progress.begin_time = event.id ? event.time.last : event.time.first;
+  if (progress.incomplete_time == kUnknownTime) progress.incomplete_time = progress.latest_time;
+  progress.incomplete_time =
+      std::max(progress.incomplete_time, progress.deletion.AddMessage(event.time, timestamp));
+
+  // A producer may set any timestamp, so it counts only for a message that predates the cursor.
+  int64_t arrival_time = unix_time_;
+  if (message.offset() < catch_up_offset_ && timestamp > 0) {
+    arrival_time = std::min(end_query_time_, std::max(timestamp, progress.backlog.observed_time()));
+    progress.backlog.ObserveEnd(std::min(arrival_time, end_query_time_ - 1));
+  }
+  // A time that was in the future when it was sent must close no window for a later reader either.
+  const bool was_in_future = timestamp > 0 && event.time.IsInFuture(timestamp);
+  const EventTime time = was_in_future ? EventTime{timestamp, timestamp} : event.time;
+  if (event.id) {
+    progress.backlog.AddLabel(time, progress.latest_time, arrival_time);
+  } else {
+    progress.backlog.AddHeartbeat(time, progress.latest_time);
+  }
+  progress.latest_time = std::max(progress.latest_time, time.first);
 }
 
 void LabelReader::AddMalformedLabel(const KafkaMessage& message, int64_t latest_time,

@@ -6,6 +6,7 @@
 
 #include "tools/ingest/ingest_context.h"
 #include "tools/ingest/label_backlog.h"
+#include "tools/ingest/label_deletion.h"
 #include "tools/ingest/label_table.h"
 
 namespace neurocut::tools::ingest {
@@ -19,6 +20,7 @@ struct LabelProgress {
   // Labels up to this time may be missing. kUnknownTime until a message follows deleted ones.
   int64_t incomplete_time = 0;
   int64_t malformed_run_length = 0;  // Since the last label.
+  LabelDeletion deletion;
   LabelBacklog backlog;
   ReadMark read_mark;
 };
@@ -56,6 +58,9 @@ class LabelReader {
   // Returns false if the partition must stop at `message`.
   StatusOr<bool> AddMessage(KafkaMessage message, LabelProgress& progress,
                             std::vector<DeadLetter>& letters);
+  // Updates the times of `progress` with a valid message.
+  void AddEventTime(const KafkaMessage& message, const LabelEvent& event,
+                    LabelProgress& progress) const;
   // Keeps each row that `message` may name from getting another label or the default.
   void AddMalformedLabel(const KafkaMessage& message, int64_t latest_time, StoredLabel label);
 

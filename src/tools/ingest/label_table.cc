@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/db.h>
+#include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/merge_operator.h>
 #include <rocksdb/table.h>
@@ -77,6 +78,13 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
   std::atomic<int64_t> expiry_time_ = 0;
 };
 
+// With a full disk, the second write to RocksDB's own log file fails an assertion.
+class DiscardingLogger final : public rocksdb::Logger {
+ public:
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
 rocksdb::ColumnFamilyOptions MakeFamilyOptions(const std::shared_ptr<rocksdb::Cache>& cache,
                                                const ExpiryFilter& filter) {
   // Indexes and filters grow with the table, so they are partitioned and live in the cache.
@@ -143,8 +151,7 @@ StatusOr<std::unique_ptr<LabelTable>> LabelTable::Open(const std::filesystem::pa
   options.atomic_flush = true;
   options.max_background_jobs = 4;
   options.max_open_files = 512;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = 16 << 20;
+  options.info_log = std::make_shared<DiscardingLogger>();
   const std::shared_ptr<rocksdb::Cache> cache = rocksdb::NewLRUCache(kBlockCacheBytes);
   const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
       {rocksdb::kDefaultColumnFamilyName, {}},

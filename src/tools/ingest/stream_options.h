@@ -22,9 +22,9 @@ struct StreamOptions {
   // Returns the names of the options whose hashes differ.
   std::vector<std::string_view> ListDifferences(const StreamOptions& other) const;
 
-  int64_t start_time = INT64_MIN;  // Of the stream's first run. ListDifferences ignores it.
+  int64_t start_time = INT64_MIN;  // Of the last run that gave one. ListDifferences ignores it.
   std::array<uint32_t, kOptionCount> hashes{};
-  uint32_t padding = 0;
+  uint32_t revision = 0;  // Counts the changes of `hashes`.
 };
 
 }  // namespace neurocut::tools::ingest

@@ -42,7 +42,8 @@ bool IsTransient(const Status& error) {
 }
 
 PartitionPlan PlanPartition(int64_t start_offset,
-                            const std::vector<ProducerDescription>& generations) {
+                            const std::vector<ProducerDescription>& generations,
+                            const OffsetRanges& skipped_offsets) {
   NEUROCUT_CHECK(!HasUndoneRanges(generations.back()));
   PartitionPlan plan{.version = generations.front().version};
   OffsetRanges lacking = {{start_offset, kUnboundedOffset}};
@@ -56,7 +57,7 @@ PartitionPlan PlanPartition(int64_t start_offset,
       undone.push_back(range);
       plan.uncertain_offsets.push_back(range);
     }
-    lacking = IntersectRanges(lacking, undone);
+    lacking = SubtractRanges(IntersectRanges(lacking, undone), skipped_offsets);
   }
   std::ranges::sort(plan.segments, {}, &Segment::GetOrder);
   return plan;
@@ -75,25 +76,25 @@ Status StreamRecord::CheckOptions() {
     ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
   }
   if (producer.ranges.empty()) return absl::UnavailableError("the stream's options are not stored");
-  own.start_time = ByteReader(producer.metadata).ReadValue<StreamOptions>().start_time;
-  const auto list_differences = [&] {
-    return own.ListDifferences(ByteReader(producer.metadata).ReadValue<StreamOptions>());
-  };
-  const uint64_t revision = producer.ranges.back().last + 1;
-  const bool may_change =
-      options_.options_revision == revision ||
-      (options_.omits_weight_field && list_differences() == std::vector{kWeightOptionName});
-  if (may_change && !stored_options_ && !list_differences().empty()) {
-    RETURN_IF_ERROR(ClaimSequences(producer_id, revision, revision, ViewBytes(std::array{own})));
+  auto stored = ByteReader(producer.metadata).ReadValue<StreamOptions>();
+  const std::vector<std::string_view> changes = own.ListDifferences(stored);
+  const bool may_change = options_.options_revision == stored.revision + 1 ||
+                          (options_.omits_weight_field && changes == std::vector{kWeightOptionName});
+  own.start_time = options_.start_time.value_or(stored.start_time);
+  own.revision = stored.revision + (changes.empty() ? 0 : 1);
+  if (!stored_options_ && (changes.empty() ? own.start_time != stored.start_time : may_change)) {
+    const int64_t sequence = ConvertRanges(producer.ranges).back().end;
+    RETURN_IF_ERROR(ClaimSequences(producer_id, sequence, sequence, ViewBytes(std::array{own})));
     ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
+    stored = ByteReader(producer.metadata).ReadValue<StreamOptions>();
   }
-  if (const std::vector<std::string_view> names = list_differences(); !names.empty()) {
+  if (const std::vector<std::string_view> names = own.ListDifferences(stored); !names.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the stream {} is learned with other values of {}. Give the same values. To "
                      "change them for all of its processes, give --change-options {}",
-                     options_.stream_name, fmt::join(names, ", "), producer.ranges.back().last + 1);
+                     options_.stream_name, fmt::join(names, ", "), stored.revision + 1);
   }
-  stored_options_ = own;
+  stored_options_ = stored;
   return OkStatus();
 }
 
@@ -244,8 +245,30 @@ StatusOr<PartitionPlan> StreamRecord::FetchPlan(int32_t partition_index) {
     const std::string producer_id = GetProducerId(partition_index, generations.size());
     ASSIGN_OR_RETURN(generations.emplace_back(), FetchProducer(producer_id));
   } while (HasUndoneRanges(generations.back()));
+  ProducerDescription skipped;
+  if (generations.size() > 1) {
+    ASSIGN_OR_RETURN(skipped, FetchProducer(GetProducerId(partition_index, 0) + ":skipped"));
+  }
   return PlanPartition(start.ranges.empty() ? 0 : ConvertRanges(start.ranges).front().end,
-                       generations);
+                       generations, ConvertRanges(skipped.ranges));
+}
+
+Status StreamRecord::RecordSkippedSegments(int32_t partition_index,
+                                           const std::deque<Segment>& segments,
+                                           uint64_t no_rollback_after) {
+  OffsetRanges missing;
+  for (const Segment& segment : segments) {
+    if (segment.is_skipped) missing.push_back(segment.offsets);
+  }
+  if (missing.empty()) return OkStatus();
+  const std::string producer_id = GetProducerId(partition_index, 0) + ":skipped";
+  ASSIGN_OR_RETURN(ProducerDescription producer, FetchProducer(producer_id));
+  for (const OffsetRange range : SubtractRanges(missing, ConvertRanges(producer.ranges))) {
+    RETURN_IF_ERROR(ClaimSequences(producer_id, range.begin, range.end - 1, "", no_rollback_after));
+  }
+  ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
+  if (SubtractRanges(missing, ConvertRanges(producer.ranges)).empty()) return OkStatus();
+  return absl::UnavailableError("a rollback or another process has changed the skipped offsets");
 }
 
 std::string StreamRecord::GetProducerId(int32_t partition_index, uint32_t generation) const {
@@ -272,9 +295,11 @@ StatusOr<ProducerDescription> StreamRecord::FetchProducer(const std::string& pro
 }
 
 Status StreamRecord::ClaimSequences(const std::string& producer_id, int64_t first_sequence,
-                                    int64_t last_sequence, std::string_view metadata) {
+                                    int64_t last_sequence, std::string_view metadata,
+                                    std::optional<uint64_t> no_rollback_after) {
   std::string body = fmt::format(R"({{"producer_id":"{}","sequence":{},"last_sequence":{})",
                                  producer_id, first_sequence, last_sequence);
+  if (no_rollback_after) body += fmt::format(R"(,"no_rollback_after":{})", *no_rollback_after);
   if (!metadata.empty()) {
     body += fmt::format(R"(,"producer_metadata":"{}")",
                         absl::BytesToHexString({metadata.data(), metadata.size()}));

@@ -1,10 +1,11 @@
 // What the neurocut cluster records about a stream, in the producers "kafka:NAME:...".
 //
 //   kafka::any                   Exists once any stream has stored its options.
-//   kafka:NAME:options           Its metadata are the StreamOptions, and its last sequence is their
-//                                revision.
+//   kafka:NAME:options           Its metadata are the StreamOptions. Each change takes a sequence.
 //   kafka:NAME                   Its metadata identifies the broker cluster.
 //   kafka:NAME:P:start           Claims the offsets that were deleted before the stream began.
+//   kafka:NAME:P:skipped         Claims the offsets that --skip-offsets and --skip-undone have
+//                                skipped, so that no replay learns them.
 //   kafka:NAME:P:first           Its metadata identifies the partition by an early message.
 //   kafka:NAME:labels:P:first    The same for a partition of the labels topic.
 //   kafka:NAME:labels:T:P:first  The same with --labels-complete-from, whose Unix time is T.
@@ -16,6 +17,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -54,9 +56,10 @@ struct PartitionPlan {
 };
 
 // Returns the offsets from `start_offset` on that no generation holds. `generations` must end with
-// one that has no undone offsets.
+// one that has no undone offsets. A rollback does not undo `skipped_offsets`.
 PartitionPlan PlanPartition(int64_t start_offset,
-                            const std::vector<ProducerDescription>& generations);
+                            const std::vector<ProducerDescription>& generations,
+                            const OffsetRanges& skipped_offsets = {});
 
 // Errors are transient if IsTransient says so. Not thread-safe.
 class StreamRecord {
@@ -70,6 +73,7 @@ class StreamRecord {
   Status CheckBrokerCluster();
   // Stores the options of a new stream, but fails if that stream may repeat learned rows. For a
   // known one, fails if the stored options differ, unless a first call is entitled to change them.
+  // That call also stores any --start-time.
   Status CheckOptions();
   // Rows before it are skipped. Requires a successful CheckOptions.
   int64_t GetStartTime() const { return options_.start_time.value_or(stored_options_->start_time); }
@@ -85,6 +89,10 @@ class StreamRecord {
   Status CheckLearnedMessages(int32_t partition_index);
   Status CheckReadMark(const TopicPartition& partition, const ReadMark& mark, int64_t end_offset);
   StatusOr<PartitionPlan> FetchPlan(int32_t partition_index);
+  // Call it before the skipped ones of `segments` are claimed. It fails transiently after a
+  // rollback above `no_rollback_after`.
+  Status RecordSkippedSegments(int32_t partition_index, const std::deque<Segment>& segments,
+                               uint64_t no_rollback_after);
 
   std::string GetProducerId(int32_t partition_index, uint32_t generation) const;
   Status MakeRecreatedError(const TopicPartition& partition, std::string_view evidence) const;
@@ -99,7 +107,8 @@ class StreamRecord {
   }
   // Sends a batch without rows, which changes nothing if one of the sequences is applied.
   Status ClaimSequences(const std::string& producer_id, int64_t first_sequence,
-                        int64_t last_sequence, std::string_view metadata);
+                        int64_t last_sequence, std::string_view metadata,
+                        std::optional<uint64_t> no_rollback_after = std::nullopt);
 
   const IngestOptions& options_;
   BlockingClient& client_;
