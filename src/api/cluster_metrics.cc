@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "api/data_metrics.h"
 #include "api/guard_status.h"
@@ -135,10 +136,10 @@ void AddServerMetrics(const wire::ClusterReport& report, const runtime::Topology
       AddSeries(family, std::invoke(get_value, node), {{"node", topology.GetName(server)}});
     }
   };
-  // The report lists the nodes in the order of their ids.
-  const std::vector<NodeAssessment> assessments = AssessNodes(report, topology);
-  add_family("server_is_slow", "1 if the server delays steps, is too busy, or just left the view.",
-             [&](const wire::NodeReport& node) { return assessments.at(node.node()).is_slow; });
+  const std::map<NodeId, NodeAssessment> assessments = AssessNodes(report, topology);
+  add_family(
+      "server_is_slow", "1 if the server delays steps, is too busy, or just left the view.",
+      [&](const wire::NodeReport& node) { return assessments.at(NodeId(node.node())).is_slow; });
   add_family("server_tail_delay_seconds", "The delay to steps that it reached in 3 of 10 seconds.",
              [](const wire::NodeReport& node) { return node.delays().tail_seconds(); });
   add_family("server_busy_ratio", "Recent share of time that the server spent computing.",

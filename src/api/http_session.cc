@@ -254,15 +254,12 @@ void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, Ti
     output += "HTTP/1.1 100 Continue\r\n\r\n";
     return;
   }
-  const auto* status = std::get_if<Status>(&request.reply);
-  const StatusCode code = status == nullptr ? StatusCode::kOk : status->code();
-  thread_.body.clear();
-  if (code == StatusCode::kOk) {
-    output += "HTTP/1.1 200 OK\r\n";
-    AppendBody(request, now);
-  } else {
+  const Status status = AppendSuccess(request, now);
+  const StatusCode code = status.code();
+  if (code != StatusCode::kOk) {
+    thread_.body.clear();
     AppendErrorHeader(code, request.operation, output);
-    (request.has_inference_path ? AppendRestError : AppendErrorReply)(*status, thread_.body);
+    (request.has_inference_path ? AppendRestError : AppendErrorReply)(status, thread_.body);
   }
   const runtime::CommitTokens* tokens = server_.options.commit_tokens;
   // Clients keep the first id that they get, so an unconfirmed one is not sent.
@@ -294,6 +291,24 @@ void HttpSession::AppendResponse(const PendingRequest& request, bool is_last, Ti
   output += fmt::format_int(thread_.body.size()).c_str();
   output += "\r\n\r\n";
   if (!request.is_head) output += thread_.body;
+}
+
+// A defect in formatting a response must not end the gateway: a poller would end each one in turn.
+Status HttpSession::AppendSuccess(const PendingRequest& request, TimePoint now) {
+  if (const auto* status = std::get_if<Status>(&request.reply); status != nullptr) {
+    RETURN_IF_ERROR(*status);
+  }
+  const size_t output_size = thread_.output.size();
+  thread_.output += "HTTP/1.1 200 OK\r\n";
+  thread_.body.clear();
+  try {
+    AppendBody(request, now);
+  } catch (const std::exception& error) {
+    thread_.output.resize(output_size);
+    return MakeError(StatusCode::kInternal, "cannot format the response for {}: {}",
+                     GetRoute(request.operation).path, error.what());
+  }
+  return OkStatus();
 }
 
 void HttpSession::AppendBody(const PendingRequest& request, TimePoint now) {
@@ -355,7 +370,7 @@ const std::string& HttpSession::GetStatusBody(SharedStatus& status, Operation op
       operation == Operation::kStatus ? status.status_body : status.metrics_body;
   // A body states ages, so a response that had to wait gets a new one.
   if (now < body.formatted_at + kExpiryInterval) return body.text;
-  body = {.formatted_at = now};
+  body = {};
   if (operation == Operation::kStatus) {
     AppendStatusReply(status.reply, options, server_.metrics.GetScoreLatencies(), now, body.text);
   } else {
@@ -372,6 +387,7 @@ const std::string& HttpSession::GetStatusBody(SharedStatus& status, Operation op
     body.text = server_.metrics.Serialize(status.reply, options.topology, now, samples,
                                           std::move(families));
   }
+  body.formatted_at = now;
   return body.text;
 }
 

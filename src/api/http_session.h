@@ -37,6 +37,8 @@ class HttpSession final : public Session {
   Status StartOperation(Operation operation, HttpMessage& message);
 
   void AppendResponse(const PendingRequest& request, bool is_last, TimePoint now);
+  // Appends the status line and the body of a 200 response, or returns the error to send instead.
+  Status AppendSuccess(const PendingRequest& request, TimePoint now);
   void AppendBody(const PendingRequest& request, TimePoint now);
   const std::string& GetStatusBody(SharedStatus& status, Operation operation, TimePoint now) const;
   void UpdateFlowControl();

@@ -89,13 +89,13 @@ std::string_view GetHealthName(wire::NodeReport::Health health) {
   }
 }
 
-std::vector<NodeAssessment> AssessNodes(const wire::ClusterReport& report,
-                                        const runtime::Topology& topology) {
+std::map<NodeId, NodeAssessment> AssessNodes(const wire::ClusterReport& report,
+                                             const runtime::Topology& topology) {
   const std::vector<float> medians = ListMedianBusyFractions(report, topology);
   const float tail_delay_limit = GetTailDelayLimit(report, topology);
-  std::vector<NodeAssessment> assessments;
+  std::map<NodeId, NodeAssessment> assessments;
   for (const wire::NodeReport& node : report.nodes()) {
-    NodeAssessment& assessment = assessments.emplace_back();
+    NodeAssessment& assessment = assessments[NodeId(node.node())];
     const bool delays_steps = node.delays().tail_seconds() >= tail_delay_limit;
     if (IsHealthyServer(node, topology) && delays_steps) {
       assessment = {true, DescribeTailDelay(node)};

@@ -1,9 +1,9 @@
 // The one judgement of node health that the status, the metrics and the status page share.
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "runtime/topology.h"
 #include "wire/status.pb.h"
@@ -19,8 +19,8 @@ struct NodeAssessment {
 
 std::string_view GetHealthName(wire::NodeReport::Health health);
 
-// Returns one assessment for each element of report.nodes().
-std::vector<NodeAssessment> AssessNodes(const wire::ClusterReport& report,
-                                        const runtime::Topology& topology);
+// Returns one assessment for each node of `report`, whose ids may have gaps.
+std::map<NodeId, NodeAssessment> AssessNodes(const wire::ClusterReport& report,
+                                             const runtime::Topology& topology);
 
 }  // namespace neurocut::api

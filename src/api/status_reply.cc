@@ -78,12 +78,10 @@ void AddClusterReport(const wire::ClusterReport& report, const runtime::Topology
   json["mean_visits_per_row"] = report.mean_visits_per_row();
   json["repair"] = report.repair_detail();
   json["view_change_count"] = report.view_change_count();
-  const std::vector<NodeAssessment> assessments = AssessNodes(report, topology);
+  const std::map<NodeId, NodeAssessment> assessments = AssessNodes(report, topology);
   Json& nodes = json["nodes"] = Json::array();
-  for (int index = 0; index < report.nodes_size(); ++index) {
-    // The gateway may know of a removal that the report precedes.
-    if (!topology.IsMember(NodeId(report.nodes(index).node()))) continue;
-    nodes.push_back(DescribeNode(report.nodes(index), assessments[index], topology));
+  for (const wire::NodeReport& node : report.nodes()) {
+    nodes.push_back(DescribeNode(node, assessments.at(NodeId(node.node())), topology));
   }
 }
 

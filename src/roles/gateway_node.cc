@@ -108,20 +108,31 @@ void GatewayNode::Score(runtime::ScoreRequest request,
 }
 
 void GatewayNode::GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply) {
-  queries_.GetStatus(
-      [this, on_reply = std::move(on_reply)](StatusOr<runtime::StatusReply> reply) mutable {
-        if (reply.ok() && reply->current) {
-          reply->unreachable_partition = partitions_.FindUnreachablePartition();
-          reply->guards = runtime::MakeGuardReport(guards_, *versions_.snapshot().record);
-        }
-        if (const runtime::Topology& topology = environment_.topology();
-            topology.configuration_number !=
-            (reported_topology_ ? reported_topology_->configuration_number : 0)) {
-          reported_topology_ = std::make_shared<const runtime::Topology>(topology);
-        }
-        if (reply.ok()) reply->topology = reported_topology_;
-        on_reply(std::move(reply));
-      });
+  queries_.GetStatus([this, on_reply =
+                                std::move(on_reply)](StatusOr<runtime::StatusReply> reply) mutable {
+    if (reply.ok() && reply->current) {
+      reply->unreachable_partition = partitions_.FindUnreachablePartition();
+      reply->guards = runtime::MakeGuardReport(guards_, *versions_.snapshot().record);
+    }
+    if (const runtime::Topology& topology = environment_.topology();
+        topology.configuration_number !=
+        (reported_topology_ ? reported_topology_->configuration_number : 0)) {
+      reported_topology_ = std::make_shared<const runtime::Topology>(topology);
+    }
+    if (reply.ok()) reply->topology = reported_topology_;
+    if (reply.ok() && reply->report) {
+      // This gateway may know of a removal that the report precedes.
+      auto& nodes = *reply->report->mutable_nodes();
+      nodes.erase(
+          std::ranges::remove_if(nodes,
+                                 [this](const wire::NodeReport& node) {
+                                   return !environment_.topology().IsMember(NodeId(node.node()));
+                                 })
+              .begin(),
+          nodes.end());
+    }
+    on_reply(std::move(reply));
+  });
 }
 
 void GatewayNode::ReportTrafficIfDue() {

@@ -30,10 +30,9 @@ wire::ClusterReport MakeReport(std::vector<float> busy_fractions) {
 }
 
 std::vector<size_t> ListSlowNodes(const wire::ClusterReport& report) {
-  const std::vector<NodeAssessment> assessments = AssessNodes(report, MakeTopology());
   std::vector<size_t> indices;
-  for (size_t index = 0; index < assessments.size(); ++index) {
-    if (assessments[index].is_slow) indices.push_back(index);
+  for (const auto& [node, assessment] : AssessNodes(report, MakeTopology())) {
+    if (assessment.is_slow) indices.push_back(node.value());
   }
   return indices;
 }
@@ -55,8 +54,8 @@ TEST(NodeHealthTest, SlowServersAreSaturatedOutliersOrRecentlyExcluded) {
 TEST(NodeHealthTest, ServersAreComparedOnlyWithThoseOfTheSameLayers) {
   runtime::Topology topology = MakeTopology();
   topology.assignment.layer_partitions = {{PartitionId(0)}, {PartitionId(1)}};
-  for (const NodeAssessment& node : AssessNodes(MakeReport({0.2, 0.6, 0.2, 0.6}), topology)) {
-    EXPECT_FALSE(node.is_slow);
+  for (const auto& [node, assessment] : AssessNodes(MakeReport({0.2, 0.6, 0.2, 0.6}), topology)) {
+    EXPECT_FALSE(assessment.is_slow);
   }
 }
 
@@ -83,6 +82,27 @@ TEST_F(MonitoringTest, MetricsDescribeEachNode) {
   // A 0 would look like a counter reset, or like a perfect model.
   EXPECT_THAT(metrics, Not(HasSubstr(R"(sent_bytes_total{node="s3"})")));
   EXPECT_THAT(metrics, Not(HasSubstr("neurocut_log_loss")));
+}
+
+TEST_F(MonitoringTest, MetricsNameTheSlowServerAfterAGapInTheNodeIds) {
+  options.topology = MakeTopology();
+  wire::ClusterReport report = MakeReport({0, 0, 0.95});
+  report.mutable_nodes()->erase(report.nodes().begin());
+  service.SetStatus({.report = report});
+  const std::string metrics = SocketClient(GetEndpoint()).Exchange(FormatGet("/metrics")).body;
+  EXPECT_THAT(metrics, HasSubstr(R"(server_is_slow{node="s1"} 0)"));
+  EXPECT_THAT(metrics, HasSubstr(R"(server_is_slow{node="s2"} 1)"));
+}
+
+TEST_F(MonitoringTest, ExceptionInFormattingFailsOnlyItsRequest) {
+  options.collect_extra_metrics = []() -> std::vector<MetricSample> {
+    throw std::out_of_range("index 7");
+  };
+  SocketClient client(GetEndpoint());
+  const auto response = client.Exchange(FormatGet("/metrics"));
+  EXPECT_EQ(response.status_code, 500);
+  EXPECT_THAT(response.body, HasSubstr("/metrics: index 7"));
+  EXPECT_EQ(client.Exchange(FormatScore(1)).status_code, 200);
 }
 
 TEST_F(MonitoringTest, EveryInterfaceCountsAbsentValuesAndScores) {

@@ -30,7 +30,7 @@ wire::ClusterReport MakeReport(const std::vector<float>& tail_delays) {
 
 std::vector<std::string> ListSlowDetails(const std::vector<float>& tail_delays) {
   std::vector<std::string> details;
-  for (const NodeAssessment& node : AssessNodes(MakeReport(tail_delays), MakeTopology())) {
+  for (const auto& [id, node] : AssessNodes(MakeReport(tail_delays), MakeTopology())) {
     details.push_back(node.is_slow ? node.detail : "");
   }
   return details;

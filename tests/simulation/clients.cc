@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tests/simulation/models.h"
+#include "tests/simulation/status_bodies.h"
 #include "tests/support/random_network.h"
 
 namespace neurocut::simulation {
@@ -177,6 +178,7 @@ void Clients::PollStatus() {
   auto on_reply = [this, floor = checker_.seen_version(),
                    send_time = scheduler_.now()](StatusOr<runtime::StatusReply> reply) {
     checker_.CheckStatusReply(floor, reply.value());
+    if (reply->topology) CheckStatusBodies(scheduler_, *reply);
     if (send_time < status_time_) return;
     status_time_ = send_time;
     report_ = std::move(reply->report);

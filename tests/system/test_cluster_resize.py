@@ -9,7 +9,10 @@ from harness.workload import PROBE_ROWS, make_batch
 
 
 def resize_cluster(cluster, **counts):
-    return run_neurocut("cluster", "resize", data_dir=cluster.directory, **counts)
+    result = run_neurocut("cluster", "resize", data_dir=cluster.directory, **counts)
+    for index in range(len(cluster.list_urls())):
+        cluster.get_gateway(index).check_metrics()
+    return result
 
 
 def list_names(cluster, role):

@@ -39,6 +39,7 @@ def list_active_groups(cluster):
 
 def wait_for_group_sizes(cluster, sizes):
     def has_sizes():
+        cluster.get_gateway().check_metrics()
         return [len(group) for group in list_active_groups(cluster)] == sizes
 
     wait_until(has_sizes, f"the groups have {sizes} healthy servers")

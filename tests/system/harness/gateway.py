@@ -101,6 +101,14 @@ class Gateway:
             return status["is_fresh"] and {n["health"] for n in status["nodes"]} == {"healthy"}
 
         wait_until(is_healthy, "every node is healthy")
+        self.check_metrics()
+
+    def check_metrics(self):
+        """Prometheus rejects a scrape that has a series twice."""
+        response = self.send_request("/metrics")
+        assert response.status_code == 200, response
+        series = [line.rpartition(" ")[0] for line in response.text.splitlines() if line[0] != "#"]
+        assert len(set(series)) == len(series) > 0, response
 
     def wait_for_checkpoint(self, version):
         wait_until(
