@@ -204,3 +204,28 @@ def test_consumer_refuses_to_guess_its_position(start_cluster, queue):
     assert queue.run_consumer(cluster, 0) == ("", 131)
     queue.path.write_text("")
     assert "was it recreated?" in queue.run_consumer(cluster, 20)[0]
+
+
+@pytest.mark.parametrize("replay_options", [(), ("--first-offset=100",)])
+def test_replay_leaves_out_the_offsets_before_the_first_offset(
+    start_cluster, queue, replay_options
+):
+    cluster = start_cluster(servers=1)
+    cluster.get_gateway().train_batch(make_batch(0, 100, "queue"))
+    version = create_snapshot(cluster)
+    assert queue.run_consumer(cluster, 130, "--first-offset=100") == ("", 130)
+    cluster.run_client("rollback", to_version=version)
+    assert "has undone the offsets 100-129;" in queue.run_consumer(cluster, 0)[0]
+    # applied_rows also counts the rows that are undone.
+    assert queue.run_consumer(cluster, 0, "--undone=replay", *replay_options) == ("", 160)
+    assert queue.run_consumer(cluster, 5) == ("", 165)
+
+
+def test_first_offset_covers_an_undone_claim_of_the_released_consumer(start_cluster, queue):
+    cluster = start_cluster(servers=1)
+    with Client(cluster.list_urls()) as client:
+        client.train_batch("queue/offsets/0", 0, [], [], last_sequence=99)
+    assert queue.run_consumer(cluster, 130) == ("", 30)
+    cluster.run_client("rollback", to_version=0)
+    assert queue.run_consumer(cluster, 0, "--undone=replay", "--first-offset=100") == ("", 60)
+    assert queue.run_consumer(cluster, 5) == ("", 65)

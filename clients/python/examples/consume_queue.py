@@ -18,6 +18,7 @@ from neurocut import Client, NeurocutError
 
 LABEL_FIELD = "fraud"
 END_OFFSET = 2**63 - 1
+SKIPPED_GENERATION = "skipped"
 # Another consumer has applied some of the offsets, or a rollback has happened.
 OUTDATED_PLAN_CODES = frozenset({"batch_conflict", "batch_content_unknown", "batch_rolled_back"})
 
@@ -31,6 +32,8 @@ class Plan:
     # The offsets that the model may lack, each with the first generation that has not used them.
     undone_offsets: dict[range, int]
     is_exact: bool
+    # The offsets that --first-offset has skipped. No rollback makes them due again.
+    skipped_offsets: list[range]
 
 
 def subtract_ranges(ranges: Iterable[range], removed: Iterable[range]) -> list[range]:
@@ -48,7 +51,8 @@ def subtract_ranges(ranges: Iterable[range], removed: Iterable[range]) -> list[r
 class Consumer:
     """A sequence stays applied after a rollback, so undone offsets go to the next generation.
 
-    Each generation is a producer. Generation 0 has every offset that was ever consumed.
+    Each generation is a producer. Generation 0 has every offset that was ever consumed. One more
+    producer lists the skipped offsets, whose rows the model may have from elsewhere.
     """
 
     def __init__(self, client: Client, name: str, queue: Path, batch_rows: int) -> None:
@@ -57,12 +61,14 @@ class Consumer:
         self._queue = queue
         self._batch_rows = batch_rows
 
-    def get_producer_id(self, generation: int) -> str:
+    def get_producer_id(self, generation: int | str) -> str:
         return f"{self._name}/offsets/{generation}"
 
     def fetch_plan(self) -> Plan:
         first_state = state = self._client.get_producer(self.get_producer_id(0))
-        pending, uncertain = state.ranges, []
+        # This follows that query, because offsets are listed here before generation 0 claims them.
+        skipped = self._client.get_producer(self.get_producer_id(SKIPPED_GENERATION)).ranges
+        pending, uncertain = subtract_ranges(state.ranges, skipped), []
         undone_offsets: dict[range, int] = {}
         for generation in itertools.count(1):
             uncertain += state.possibly_rolled_back_ranges
@@ -75,7 +81,7 @@ class Consumer:
             pending = subtract_ranges(pending, undone_offsets)
         next_offset = first_state.ranges[0].stop if first_state.ranges else 0
         is_exact = subtract_ranges(undone_offsets, uncertain) == list(undone_offsets)
-        return Plan(first_state.version, next_offset, undone_offsets, is_exact)
+        return Plan(first_state.version, next_offset, undone_offsets, is_exact, skipped)
 
     def read_lines(self, offsets: range) -> Iterator[bytes]:
         """Yields the complete lines among `offsets`."""
@@ -85,7 +91,9 @@ class Consumer:
                 raise SystemExit(f"the queue ends before offset {offsets.start}; was it recreated?")
             yield from itertools.islice(lines, offsets.stop - offsets.start)
 
-    def send_lines(self, generation: int, offsets: range, lines: list[bytes], plan: Plan) -> None:
+    def send_lines(
+        self, generation: int | str, offsets: range, lines: list[bytes], plan: Plan
+    ) -> None:
         rows = [json.loads(line) for line in lines if line.strip()]
         labels = [row.pop(LABEL_FIELD) for row in rows]
         self._client.train_batch(
@@ -119,10 +127,20 @@ class Consumer:
             elif self.consume_offsets(generation, offsets, plan) != offsets.stop:
                 raise SystemExit(f"the queue ends before offset {offsets[-1]}; was it recreated?")
 
+    def record_skipped_offsets(self, first_offset: int, plan: Plan) -> bool:
+        """Lists the due offsets before `first_offset` as skipped, and returns whether any were."""
+        due_offsets = [*plan.undone_offsets, range(plan.next_offset, END_OFFSET)]
+        ranges = subtract_ranges(
+            due_offsets, [*plan.skipped_offsets, range(first_offset, END_OFFSET)]
+        )
+        for offsets in ranges:
+            self.send_lines(SKIPPED_GENERATION, offsets, [], plan)
+        return bool(ranges)
+
     def consume_queue(self, first_offset: int | None, undone_action: str | None) -> None:
         """`undone_action` applies only to the offsets that are undone at the start."""
         plan = first_plan = self.fetch_plan()
-        is_new = plan.next_offset == 0 and first_offset is None
+        is_new = plan.next_offset == 0 and first_offset is None and not plan.skipped_offsets
         if is_new and self._client.get_applied_sequences(self._name):
             raise SystemExit(
                 f"the producer {self._name!r} has numbered batches, whose offsets the cluster does "
@@ -130,11 +148,13 @@ class Consumer:
             )
         while True:
             try:
+                if self.record_skipped_offsets(first_offset or 0, plan):
+                    plan = self.fetch_plan()
                 if subtract_ranges(plan.undone_offsets, first_plan.undone_offsets):
                     undone_action = None
                 if plan.undone_offsets:
                     self.resolve_rollback(plan, undone_action)
-                start = max(plan.next_offset, first_offset or 0)
+                start = max([plan.next_offset, *(item.stop for item in plan.skipped_offsets)])
                 if start > plan.next_offset:
                     self.send_lines(0, range(plan.next_offset, start), [], plan)
                 self.consume_offsets(0, range(start, END_OFFSET), plan)
