@@ -29,7 +29,7 @@ def compute_losses(scores: Any, labels: Any) -> list[float]:
 
 
 def compute_default_step_rows(row_count: int) -> int:
-    """Returns the base step size of `neurocut train`. Its steps may be larger."""
+    """Returns the size to which the steps of `neurocut train` grow."""
     return min(max(int(0.5 * math.sqrt(row_count)) // 100 * 100, 100), 10_000)
 
 

@@ -28,9 +28,6 @@ struct BatchPlan {
   size_t max_batches_in_flight = 1;
 };
 
-// Returns the size up to which the default steps grow, for rows with `labels` in that order.
-uint64_t ChooseMaxStepRows(const std::vector<bool>& labels, const ModelDescription& model);
-
 // Returns the size of the step that follows `earlier_row_count` of a stream's `row_count` rows.
 uint64_t ChooseStreamStepRows(uint64_t earlier_row_count, uint64_t row_count);
 

@@ -14,36 +14,17 @@ ModelDescription MakeModel(size_t field_count, uint64_t hidden_neuron_count) {
           .neuron_count = 1000 + hidden_neuron_count};
 }
 
-// Each label repeats the previous one with `repeat_probability`.
-std::vector<bool> DrawLabels(uint64_t seed, size_t row_count, double positive_share,
-                             double repeat_probability = 0) {
+std::vector<bool> DrawLabels(uint64_t seed, size_t row_count, double positive_share) {
   Random random(seed);
-  std::vector<bool> labels = {false};
-  while (labels.size() < row_count) {
-    const bool previous_label = labels.back();
-    labels.push_back(random.DrawBool(repeat_probability) ? previous_label
-                                                         : random.DrawBool(positive_share));
-  }
+  std::vector<bool> labels;
+  while (labels.size() < row_count) labels.push_back(random.DrawBool(positive_share));
   return labels;
 }
 
-TEST(ChooseMaxStepRowsTest, GrowsWithTheSquareRootForCostlyRows) {
-  for (const ModelDescription& model : {MakeModel(3, 200'000), MakeModel(2000, 32)}) {
-    EXPECT_EQ(ChooseMaxStepRows(DrawLabels(1, 15'000, 0.1), model), 100);
-    EXPECT_EQ(ChooseMaxStepRows(DrawLabels(1, 2'000'000, 0.1), model), 700);
-  }
-  EXPECT_EQ(ChooseMaxStepRows(std::vector<bool>(200'000'000), MakeModel(3, 200'000)), 7000);
-}
-
-TEST(ChooseMaxStepRowsTest, IsEnlargedOnlyForIndependentAndCommonLabels) {
-  const ModelDescription model = MakeModel(3, 32);
-  for (uint64_t seed = 1; seed <= 10; ++seed) {
-    EXPECT_EQ(ChooseMaxStepRows(DrawLabels(seed, 200'000, 0.1), model), 1600);
-    EXPECT_EQ(ChooseMaxStepRows(DrawLabels(seed, 200'000, 0.1, 0.3), model), 200);
-    EXPECT_EQ(ChooseMaxStepRows(DrawLabels(seed, 200'000, 0.008), model), 200);
-    EXPECT_EQ(ChooseMaxStepRows(DrawLabels(seed, 200'000, 0.992), model), 200);
-    EXPECT_EQ(ChooseMaxStepRows(DrawLabels(seed, 5000, 0.1), model), 100);
-  }
+TEST(ChooseStreamStepRowsTest, GrowsToHalfTheSquareRoot) {
+  EXPECT_EQ(ChooseStreamStepRows(15'000, 15'000), 100);
+  EXPECT_EQ(ChooseStreamStepRows(2'000'000, 2'000'000), 700);
+  EXPECT_EQ(ChooseStreamStepRows(200'000'000, 200'000'000), 7000);
 }
 
 class BatchPlanTest : public TrainFixture {
@@ -69,13 +50,14 @@ class BatchPlanTest : public TrainFixture {
   }
 };
 
-TEST_F(BatchPlanTest, DefaultStepsAreSingleBatchesThatGrow) {
-  const BatchPlan plan = PlanFile(DrawLabels(1, 60'000, 0.1), {}).value();
+// Independent labels are no evidence that the fields' meaning does not drift.
+TEST_F(BatchPlanTest, DefaultStepsAreSingleBatchesThatGrowOnlyToTheBaseSize) {
+  const BatchPlan plan = PlanFile(DrawLabels(1, 160'000, 0.1), {}).value();
   EXPECT_EQ(plan.max_step_rows, 1);
-  EXPECT_EQ(plan.offsets.back(), 60'000);
+  EXPECT_EQ(plan.offsets.back(), 160'000);
   for (size_t index = 0; index + 1 < plan.batch_count(); ++index) {
     EXPECT_EQ(plan.offsets[index + 1] - plan.offsets[index],
-              std::clamp<size_t>(plan.offsets[index] / 16, 100, 1600));
+              std::clamp<size_t>(plan.offsets[index] / 16, 100, 200));
   }
 }
 
