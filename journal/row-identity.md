@@ -24,6 +24,7 @@ A row is sent only with a proof or a statement ([the rules](../docs/training-fil
 **A source's proof can lapse.** The first plan let a source resume and grow without any check. But if a file is interrupted and its rest is trained as another file, with
 a true `--assume new`, then the resumed run learns that rest twice. So a run stores the version of its search, and its remaining and appended rows
 are proven against what others have added since. The cost: a growing file without ids or times needs a statement after any other file or stream batch.
+That was wrong for appended rows, which are now [proven against all other sources](bug-appended-rows-skip-proof.md).
 A run that skipped rows by id or statement gives no such proof, because the skipped ids may have expired, even through its own keys.
 
 ## What went wrong
@@ -90,3 +91,4 @@ Without `--assume exact-ids`, `train` refuses:
   With fewer zeros, a row with another id and other values is a new event.
 - Likewise, ids over 2^24 that are float32 values, as after a cast of the table. Three ids of nine digits suffice to show that, and 14 just above 2^24.
   With fewer, a row is refused if a learned row has its label, fields and time, and an id that the cast turns into its own.
+  So is [the original](bug-original-of-float32-copy-learned.md) of such a learned row.

@@ -141,6 +141,14 @@ const wire::FileDeclaration& LearnedRows::GetDeclaration(const RollbackHistory& 
   return wire::FileDeclaration::default_instance();
 }
 
+void LearnedRows::AddUndoneColumns(wire::FileDeclaration& declaration) const {
+  for (const wire::FileDeclaration& other : declarations_ | std::views::reverse) {
+    if (declaration.id_column().empty()) declaration.set_id_column(other.id_column());
+    if (declaration.time_column().empty()) declaration.set_time_column(other.time_column());
+    if (declaration.weight_column().empty()) declaration.set_weight_column(other.weight_column());
+  }
+}
+
 void LearnedRows::AddDeclaration(const wire::FileRows& rows, uint64_t version,
                                  const RollbackHistory& rollbacks) {
   const wire::FileDeclaration& current = GetDeclaration(rollbacks);
@@ -230,6 +238,7 @@ wire::LearnedRowsReply::Horizon LearnedRows::ComputeHorizon(
     const bool has_comparable_ids = id_column != 0 && group.id_column == id_column;
     if ((has_comparable_ids && !is_expired) || group.last_version <= query.after_version() ||
         (group.command != 0 && group.command == query.excluded_command()) ||
+        (group.source != 0 && group.source == query.excluded_source()) ||
         !group.MayBeRetained(rollbacks)) {
       return;
     }
@@ -262,6 +271,8 @@ wire::LearnedRowsReply LearnedRows::AnswerQuery(const wire::LearnedRowsQuery& qu
     return page->GetRowKeys().key_count() != 0;
   }));
   *reply.mutable_declaration() = GetDeclaration(rollbacks);
+  AddUndoneColumns(*reply.mutable_declaration());
+  const uint32_t id_column = HashColumnName(query.id_column());
   const std::span<const uint64_t> id_keys = ViewKeys(query.id_keys());
   const std::span<const uint64_t> content_keys = ViewKeys(query.content_keys());
   std::vector<runtime::RowMatch> matches(id_keys.size());
@@ -271,8 +282,12 @@ wire::LearnedRowsReply LearnedRows::AnswerQuery(const wire::LearnedRowsQuery& qu
                  std::ranges::count(omitted_groups_, group) != 0) {
                return;
              }
-             matches[index] =
-                 std::max(matches[index], key.Compare({id_keys[index], content_keys[index]}));
+             const runtime::RowMatch match = key.Compare({id_keys[index], content_keys[index]});
+             // Two columns may count from 1. Only an equal row with a time shows a renamed column.
+             if (id_column == 0 || group.id_column == id_column ||
+                 (match == runtime::RowMatch::kSameRow && group.time_column != 0)) {
+               matches[index] = std::max(matches[index], match);
+             }
            });
   reply.mutable_matches()->assign(ViewBytes(matches));
   if (query.has_horizon()) *reply.mutable_horizon() = ComputeHorizon(query.horizon(), rollbacks);

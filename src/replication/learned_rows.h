@@ -72,6 +72,9 @@ class LearnedRows {
   wire::LearnedRowsReply::Horizon ComputeHorizon(const wire::LearnedRowsQuery::Horizon& query,
                                                  const RollbackHistory& rollbacks) const;
   const wire::FileDeclaration& GetDeclaration(const RollbackHistory& rollbacks) const;
+  // Sets each empty column to the newest declared one. A rollback undoes rows and statements, but
+  // the commands that follow it still omit the options.
+  void AddUndoneColumns(wire::FileDeclaration& declaration) const;
   void AddDeclaration(const wire::FileRows& rows, uint64_t version,
                       const RollbackHistory& rollbacks);
   uint64_t GetLastFileVersion() const;

@@ -22,6 +22,26 @@ void MergeGroup(const RowGroup& other, RowGroup& group) {
   clear_if_different(&RowGroup::time_column);
 }
 
+using GroupIterator = std::vector<RowGroup>::iterator;
+
+// Returns the older and the newer of two of `groups`.
+std::pair<GroupIterator, GroupIterator> ChooseGroupsToMerge(std::vector<RowGroup>& groups) {
+  // A run of many files would take its own rows for another run's if they shared a group.
+  const auto have_same_run = [](const RowGroup& older, const RowGroup& newer) {
+    return older.run != 0 && older.run == newer.run;
+  };
+  if (const auto older = std::ranges::adjacent_find(groups, have_same_run); older != groups.end()) {
+    return {older, older + 1};
+  }
+  // Groups with different time columns would lose their times, so they are merged last.
+  for (auto older = groups.begin(); older != groups.end(); ++older) {
+    const auto newer =
+        std::ranges::find(older + 1, groups.end(), older->time_column, &RowGroup::time_column);
+    if (newer != groups.end()) return {older, newer};
+  }
+  return {groups.begin(), groups.begin() + 1};
+}
+
 }  // namespace
 
 RowGroup RowGroup::FromBatch(const wire::Batch& batch, uint64_t version) {
@@ -62,15 +82,7 @@ void AddToSummaries(const RowGroup& group, std::vector<RowGroup>& summaries) {
 
 void LimitGroupCount(size_t max_count, std::vector<RowGroup>& groups) {
   while (groups.size() > max_count) {
-    // Groups with different time columns would lose their times, so they are merged last.
-    auto older = groups.begin();
-    auto newer = groups.end();
-    for (; older != groups.end(); ++older) {
-      newer =
-          std::ranges::find(older + 1, groups.end(), older->time_column, &RowGroup::time_column);
-      if (newer != groups.end()) break;
-    }
-    if (older == groups.end()) newer = (older = groups.begin()) + 1;
+    const auto [older, newer] = ChooseGroupsToMerge(groups);
     MergeGroup(*newer, *older);
     groups.erase(newer);
   }

@@ -200,6 +200,18 @@ def test_rows_are_not_learned_again_after_an_edit_of_the_fields(trainer, start_c
     assert "Applied 400 rows" in trainer.train_rows(rows[990:], assume="corrected").stdout
 
 
+def test_added_fields_are_compared_if_the_row_was_learned_with_them(trainer, tmp_path):
+    rows = [row | {"device": f"d{index}", "age": index} for index, row in enumerate(ROWS[:300])]
+    trainer.train_rows(rows[:100], id_column="id")
+    for field, kind, end in ("age", "numeric", 200), ("device", "categorical", 300):
+        trainer.cluster.run_client("fields", "add", field, **{kind: True})
+        path = write_table(tmp_path / f"{field}.jsonl", rows[:end])
+        assert "Applied 100 rows" in trainer.train_file(path).stdout
+    for changes, lines in ({"age": -1}, "102 to 301"), ({"device": "other"}, "202 to 301"):
+        changed_rows = [row | changes for row in rows]
+        assert f"lines {lines}: the id" in trainer.get_refusal_of_rows(changed_rows)
+
+
 def test_invalid_file_rows_and_queries_are_refused(trainer):
     gateway = trainer.cluster.get_gateway()
     # In the last, run and source are 1 and the id column is "i", but there are no keys.

@@ -43,7 +43,8 @@ def test_stored_files_are_not_learned_again_and_one_statement_suffices(
     assert (
         "Applied 20 rows" in trainer.train_rows(grown_rows[:320], assume="learned-rows=300").stdout
     )
-    assert "Applied 30 rows" in trainer.train_rows(grown_rows).stdout
+    assert "lines 322 to 351 cannot be proven new" in trainer.get_refusal_of_rows(grown_rows)
+    assert "Applied 30 rows" in trainer.train_rows(grown_rows, assume="learned-rows=320").stdout
 
     first_day, second_day, third_day = (make_day(f"2024-06-0{day}", 40) for day in (1, 2, 3))
     trainer.train_rows(plain_rows + first_day, **COLUMNS, assume="learned-until=2024-05-01")

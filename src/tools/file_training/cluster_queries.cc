@@ -55,24 +55,24 @@ StatusOr<wire::LearnedRowsReply> QueryLearnedRows(BlockingClient& client,
 }
 
 StatusOr<std::vector<runtime::RowMatch>> FetchRowMatches(BlockingClient& client,
-                                                         std::span<const runtime::RowKey> keys,
-                                                         std::span<const uint64_t> row_indices) {
+                                                         const std::string& id_column,
+                                                         std::span<const runtime::RowKey> keys) {
   constexpr size_t kQuerySize = runtime::kMaxQueriedRowKeyCount;
   std::vector<runtime::RowMatch> matches;
-  for (size_t queried_count = 0; matches.size() < row_indices.size();) {
-    const size_t end =
-        std::min(row_indices.size(), matches.size() + kMaxPipelinedKeyQueries * kQuerySize);
+  for (size_t queried_count = 0; matches.size() < keys.size();) {
+    const size_t end = std::min(keys.size(), matches.size() + kMaxPipelinedKeyQueries * kQuerySize);
     while (queried_count < end) {
       wire::LearnedRowsQuery query;
+      query.set_id_column(id_column);
       for (size_t count = 0; count < kQuerySize && queried_count < end; ++count) {
-        const runtime::RowKey key = keys[row_indices[queried_count++]];
+        const runtime::RowKey key = keys[queried_count++];
         query.add_id_keys(key.id);
         query.add_content_keys(key.content);
       }
       client.EnqueuePost(kLearnedRowsPath, query.SerializeAsString());
     }
     ASSIGN_OR_RETURN(const auto reply, ParseLearnedRowsReply(client.AwaitResponse()));
-    if (reply.matches().size() != std::min(kQuerySize, row_indices.size() - matches.size())) {
+    if (reply.matches().size() != std::min(kQuerySize, keys.size() - matches.size())) {
       return MakeResponseError("the count of matches differs from that of the queried keys");
     }
     for (const char match : reply.matches()) {

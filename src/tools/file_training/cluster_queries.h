@@ -35,10 +35,10 @@ StatusOr<std::vector<ProducerDescription>> FetchProducers(
 StatusOr<wire::LearnedRowsReply> QueryLearnedRows(BlockingClient& client,
                                                   const wire::LearnedRowsQuery& query = {});
 
-// Compares the keys with `row_indices` with those of the learned rows, and returns the results in
-// that order. It is fastest if those keys ascend.
+// Compares each of `keys`, whose ids are from `id_column`, with those of the learned rows. It is
+// fastest if they ascend.
 StatusOr<std::vector<runtime::RowMatch>> FetchRowMatches(BlockingClient& client,
-                                                         std::span<const runtime::RowKey> keys,
-                                                         std::span<const uint64_t> row_indices);
+                                                         const std::string& id_column,
+                                                         std::span<const runtime::RowKey> keys);
 
 }  // namespace neurocut::tools

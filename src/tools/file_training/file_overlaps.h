@@ -8,8 +8,8 @@
 
 namespace neurocut::tools {
 
-// Returns the ascending indices of the `new_rows` that repeat a row of an earlier file: both have
-// the same label, fields and time, or one file is a prefix of the other. `spool` has no id column.
+// Returns the `new_rows` that have the label, fields and time, if any, of a row of an earlier file.
+// `spool` has no id column.
 std::vector<uint64_t> FindOverlappingRows(const RowSpool& spool, const std::vector<bool>& new_rows);
 
 }  // namespace neurocut::tools

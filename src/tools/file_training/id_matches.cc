@@ -20,7 +20,7 @@ std::pair<uint64_t, uint32_t> GetExactId(runtime::RowKey key) {
 
 runtime::RowMatch CompareRows(const RowSpool& spool, uint64_t row, uint64_t earlier_row) {
   runtime::RowMatch match = kUnknownId;
-  for (const runtime::RowKey key : spool.ListKeys(row)) {
+  for (const runtime::RowKey key : spool.ListPossibleKeys(row)) {
     for (const runtime::RowKey earlier_key : spool.ListKeys(earlier_row)) {
       match = std::max(match, key.Compare(earlier_key));
     }
@@ -28,34 +28,89 @@ runtime::RowMatch CompareRows(const RowSpool& spool, uint64_t row, uint64_t earl
   return match;
 }
 
+// Keys to compare with those of the learned rows, each on behalf of a row.
+class KeyQuery {
+ public:
+  explicit KeyQuery(const RowSpool& spool) : spool_(spool) {}
+
+  void AddKeys(uint64_t row, std::span<const runtime::RowKey> keys) {
+    keys_.insert(keys_.end(), keys.begin(), keys.end());
+    rows_.resize(keys_.size(), row);
+  }
+
+  // Raises the element of `matches`, which is by row index, to the match of each of its keys.
+  Status RaiseMatches(BlockingClient& client, std::vector<runtime::RowMatch>& matches) const {
+    ASSIGN_OR_RETURN(const auto fetched, FetchRowMatches(client, spool_.id_column(), keys_));
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      matches[rows_[index]] = std::max(matches[rows_[index]], fetched[index]);
+    }
+    return OkStatus();
+  }
+
+  // Returns the rows that have a key with `expected_match`, in the order of AddKeys.
+  StatusOr<std::vector<uint64_t>> FetchRows(BlockingClient& client,
+                                            runtime::RowMatch expected_match) const {
+    ASSIGN_OR_RETURN(const auto fetched, FetchRowMatches(client, spool_.id_column(), keys_));
+    std::vector<uint64_t> rows;
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      if (fetched[index] == expected_match) rows.push_back(rows_[index]);
+    }
+    rows.erase(std::ranges::unique(rows).begin(), rows.end());
+    return rows;
+  }
+
+ private:
+  const RowSpool& spool_;
+  std::vector<runtime::RowKey> keys_;
+  std::vector<uint64_t> rows_;
+};
+
 // Returns the `new_rows` with a doubtful id that have the values of a learned row with one of its
 // originals.
-StatusOr<std::vector<uint64_t>> FetchFloat32Matches(BlockingClient& client, const RowSpool& spool,
-                                                    const std::vector<bool>& new_rows) {
-  std::vector<runtime::RowKey> keys;
-  std::vector<uint64_t> key_rows;
+StatusOr<std::vector<uint64_t>> FetchFloat32Copies(BlockingClient& client, const RowSpool& spool,
+                                                   const std::vector<bool>& new_rows) {
+  KeyQuery query(spool);
   for (const SpooledFile& file : spool.files()) {
     for (const Float32Id& id : file.doubtful_ids) {
       if (!new_rows[id.row_index]) continue;
       for (const std::string& original : id.ListOriginals()) {
-        for (const runtime::RowKey key : spool.ListKeys(id.row_index)) {
-          if (HashBytes(original) == key.id) continue;
-          keys.push_back({HashBytes(original), key.content});
-          key_rows.push_back(id.row_index);
-        }
+        KeyList keys = spool.ListPossibleKeys(id.row_index);
+        if (HashBytes(original) == keys.front().id) continue;
+        for (runtime::RowKey& key : keys) key.id = HashBytes(original);
+        query.AddKeys(id.row_index, keys);
       }
     }
   }
-  std::vector<uint64_t> indices(keys.size());
-  std::iota(indices.begin(), indices.end(), 0);
-  ASSIGN_OR_RETURN(const auto matches, FetchRowMatches(client, keys, indices));
-  std::vector<uint64_t> rows;
-  for (const uint64_t index : indices) {
-    // The keys have the spelling of another id.
-    if (matches[index] == kRespelledId) rows.push_back(key_rows[index]);
+  return query.FetchRows(client, kRespelledId);  // The keys have the spelling of another id.
+}
+
+// Returns the `new_rows` that have the values of a row with a doubtful id, which is their id's
+// float32. That row is learned, or is in the command.
+StatusOr<std::vector<uint64_t>> FetchFloat32Originals(BlockingClient& client, const RowSpool& spool,
+                                                      const std::vector<bool>& new_rows,
+                                                      bool has_learned_ids) {
+  absl::flat_hash_set<uint64_t> local_keys;
+  for (const SpooledFile& file : spool.files()) {
+    for (const Float32Id& id : file.doubtful_ids) {
+      for (const runtime::RowKey key : spool.ListFloat32Keys(id.row_index))
+        local_keys.insert(key.id);
+    }
   }
-  rows.erase(std::ranges::unique(rows).begin(), rows.end());
-  return rows;
+  const auto is_local = [&](runtime::RowKey key) { return local_keys.contains(key.id); };
+  std::vector<uint64_t> candidate_rows;
+  std::vector<uint64_t> rows;
+  for (uint64_t row = 0; row < spool.row_count(); ++row) {
+    const KeyList keys = spool.ListFloat32Keys(row);
+    if (keys.empty() || !new_rows[row] || spool.HasDoubtfulId(row)) continue;
+    (std::ranges::any_of(keys, is_local) ? rows : candidate_rows).push_back(row);
+  }
+  if (!rows.empty() || candidate_rows.empty() || !has_learned_ids) return rows;
+  ASSIGN_OR_RETURN(const auto marker_matches,
+                   FetchRowMatches(client, spool.id_column(), std::array{kFloat32MarkerKey}));
+  if (marker_matches.front() != kSameRow) return rows;
+  KeyQuery query(spool);
+  for (const uint64_t row : candidate_rows) query.AddKeys(row, spool.ListFloat32Keys(row));
+  return query.FetchRows(client, kSameRow);
 }
 
 }  // namespace
@@ -98,27 +153,22 @@ uint64_t IdMatcher::FindFirstRow(uint64_t row_index) const {
 
 StatusOr<std::vector<runtime::RowMatch>> IdMatcher::FetchLearnedMatches(
     BlockingClient& client, const std::vector<bool>& ignored_rows) const {
-  std::vector<uint64_t> rows;
-  std::ranges::copy_if(sorted_rows_, std::back_inserter(rows), [&](uint64_t row) {
-    return !ignored_rows[row] && local_matches_[row] < kChangedValues;
-  });
-  ASSIGN_OR_RETURN(const auto fetched, FetchRowMatches(client, keys_, rows));
   std::vector<runtime::RowMatch> matches(keys_.size());
-  for (size_t index = 0; index < rows.size(); ++index) matches[rows[index]] = fetched[index];
-  // Only for a known id can the second reading give another result.
-  std::erase_if(rows, [&](uint64_t row) {
-    return matches[row] == kUnknownId || matches[row] == kSameRow ||
-           spool_.ListKeys(row).size() == 1;
-  });
-  std::vector<runtime::RowKey> second_keys;
-  second_keys.reserve(rows.size());
-  for (const uint64_t row : rows) second_keys.push_back(spool_.ListKeys(row).back());
-  std::vector<uint64_t> indices(rows.size());
-  std::iota(indices.begin(), indices.end(), 0);
-  ASSIGN_OR_RETURN(const auto second_matches, FetchRowMatches(client, second_keys, indices));
-  for (const uint64_t index : indices) {
-    matches[rows[index]] = std::max(matches[rows[index]], second_matches[index]);
+  KeyQuery query(spool_);
+  for (const uint64_t row : sorted_rows_) {
+    if (!ignored_rows[row] && local_matches_[row] < kChangedValues) {
+      query.AddKeys(row, keys_.subspan(row, 1));
+    }
   }
+  RETURN_IF_ERROR(query.RaiseMatches(client, matches));
+  // Only for a known id can another of a row's keys give another result.
+  KeyQuery second_query(spool_);
+  for (const uint64_t row : sorted_rows_) {
+    if (matches[row] == kUnknownId || matches[row] == kSameRow) continue;
+    const KeyList keys = spool_.ListPossibleKeys(row);
+    second_query.AddKeys(row, std::span(keys).subspan(1));
+  }
+  RETURN_IF_ERROR(second_query.RaiseMatches(client, matches));
   return matches;
 }
 
@@ -137,10 +187,8 @@ StatusOr<std::vector<uint64_t>> IdMatcher::FetchRoundingMatches(BlockingClient& 
   // A key is queried once, because the cluster visits every row that has it.
   std::ranges::sort(queried_keys);
   queried_keys.erase(std::ranges::unique(queried_keys).begin(), queried_keys.end());
-  std::vector<uint64_t> indices(queried_keys.size());
-  std::iota(indices.begin(), indices.end(), 0);
-  ASSIGN_OR_RETURN(const auto matches, FetchRowMatches(client, queried_keys, indices));
-  for (const uint64_t index : indices) {
+  ASSIGN_OR_RETURN(const auto matches, FetchRowMatches(client, spool_.id_column(), queried_keys));
+  for (size_t index = 0; index < matches.size(); ++index) {
     if (matches[index] == kSameRow) known_keys.push_back(queried_keys[index]);
   }
   std::ranges::sort(known_keys);
@@ -155,7 +203,10 @@ StatusOr<std::vector<uint64_t>> IdMatcher::FetchRoundingMatches(BlockingClient& 
       rows.push_back(row);
     }
   }
-  if (rows.empty() && has_learned_ids) return FetchFloat32Matches(client, spool_, new_rows);
+  if (rows.empty() && has_learned_ids) {
+    ASSIGN_OR_RETURN(rows, FetchFloat32Copies(client, spool_, new_rows));
+  }
+  if (rows.empty()) return FetchFloat32Originals(client, spool_, new_rows, has_learned_ids);
   return rows;
 }
 

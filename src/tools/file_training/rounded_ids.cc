@@ -195,28 +195,36 @@ std::optional<uint64_t> RegularRunFinder::FindFirstRow() const {
   return digit_count_ >= min_count ? std::optional(first_row_) : std::nullopt;
 }
 
-void Float32IdFinder::AddId(uint64_t row_index, std::string_view normalized_id) {
+runtime::RowKey MakeFloat32Key(float id, uint32_t value_hash) {
+  return {.id = HashBytes(ViewBytes(std::array{std::bit_cast<uint32_t>(id), value_hash}),
+                          kFloat32MarkerKey.id)};
+}
+
+float Float32IdFinder::AddId(uint64_t row_index, std::string_view normalized_id) {
   constexpr int kBitCount = std::numeric_limits<float>::digits;
   // Round numbers with fewer significant digits are common among exact ids, and survive a cast.
   constexpr size_t kMinSignificantDigitCount = 8;
   const std::string_view digits = GetIntegerDigits(normalized_id);
   float value = 0;
   std::from_chars(digits.begin(), digits.end(), value);
-  if (value <= 1 << kBitCount) return;
+  if (value <= 1 << kBitCount) return 0;
+  const bool is_negative = normalized_id.starts_with('-');
+  const float result =
+      value < kMaxDoubtfulId ? std::copysign(value, is_negative ? -1.0F : 1.0F) : 0;
   if (digits != FormatInteger(value, std::chars_format::scientific) &&
       digits != FormatInteger(value, std::chars_format::fixed, 0) &&
       digits != FormatInteger(double{value}, std::chars_format::scientific)) {
     are_ids_doubtful_ = false;
-    return runs_.AddIrregularId();
+    runs_.AddIrregularId();
+    return result;
   }
   are_ids_doubtful_ &= doubtful_ids_.size() < kMaxDoubtfulIdCount;
-  if (are_ids_doubtful_ && value < kMaxDoubtfulId) {
-    doubtful_ids_.push_back({row_index, value, normalized_id.starts_with('-')});
-  }
+  if (are_ids_doubtful_ && result != 0) doubtful_ids_.push_back({row_index, value, is_negative});
   if (std::exchange(previous_value_, value) != value &&
       digits.find_last_not_of('0') + 1 >= kMinSignificantDigitCount) {
     runs_.AddRegularId(row_index, (std::ilogb(value) + 1 - kBitCount) * std::log10(2.0));
   }
+  return result;
 }
 
 std::vector<Float32Id> Float32IdFinder::ListDoubtfulIds() const {

@@ -75,10 +75,16 @@ struct Float32Id {
   bool is_negative = false;
 };
 
+// The key that a row with a doubtful id stores, and that its original queries.
+runtime::RowKey MakeFloat32Key(float id, uint32_t value_hash);
+// Such a row stores this key too. Until one has, no other row needs that query.
+inline constexpr runtime::RowKey kFloat32MarkerKey = {.id = 0x666c'6f61'7433'3200};
+
 // Finds ids that were cast to float32. A cast changes a whole column, and often the times too.
 class Float32IdFinder {
  public:
-  void AddId(uint64_t row_index, std::string_view normalized_id);
+  // Returns the id as a float32, or 0 if no doubtful id can have that value.
+  float AddId(uint64_t row_index, std::string_view normalized_id);
   std::optional<uint64_t> FindFirstRow() const { return runs_.FindFirstRow(); }
   // The ids over 2^24, if they are all float32 values, but too few to show a cast.
   std::vector<Float32Id> ListDoubtfulIds() const;

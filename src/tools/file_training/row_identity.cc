@@ -87,11 +87,17 @@ RowKeyHasher::RowKeyHasher(const TableOptions& options)
                                   ? std::nullopt
                                   : std::optional(model::GetCategoryRules(options.features, name)));
   }
+  const std::vector<std::string>& added = options.features.added;
+  added_slots_.resize(added.size());
   size_t slot = 0;
   for (const auto* names : {&options.features.categorical, &options.features.numeric}) {
     for (const std::string& name : *names) {
-      if (!options.features.IsAdded(name)) hashed_slots_.push_back(slot);
-      ++slot;
+      const auto found = std::ranges::find(added, name);
+      if (found == added.end()) {
+        original_slots_.push_back(slot++);
+      } else {
+        added_slots_[found - added.begin()] = slot++;
+      }
     }
   }
 }
@@ -141,22 +147,47 @@ StatusOr<RowIdentity> RowKeyHasher::HashRow(std::string_view id, const TableRow&
   id = {stripped.data(), stripped.size()};
   ASSIGN_OR_RETURN(std::string normalized_id, NormalizeId(id, buffer_));
   id = RemoveZeroFraction(id);
-  const std::array<uint64_t, 2> value_hashes = HashValues(row, time);
-  const runtime::RowKey key = {HashBytes(normalized_id),
-                               HashBytes(id) << 32 | static_cast<uint32_t>(value_hashes[0])};
-  return RowIdentity{std::move(normalized_id), key, static_cast<uint32_t>(value_hashes[1])};
+  RowIdentity identity{.normalized_id = std::move(normalized_id)};
+  AppendValues(row, time);
+  identity.value_hashes.push_back(HashReadings());
+  for (size_t index = 0; index < added_slots_.size(); ++index) {
+    const std::string& text = row.values[added_slots_[index]];
+    if (text.empty()) continue;
+    for (std::string& bytes : readings_) AppendVarint(bytes, index);
+    AppendField(added_slots_[index], text);
+    identity.value_hashes.push_back(HashReadings());
+  }
+  identity.key = {HashBytes(identity.normalized_id),
+                  HashBytes(id) << 32 | identity.value_hashes.back().readings[0]};
+  return identity;
 }
 
 std::array<uint64_t, 2> RowKeyHasher::HashValues(const TableRow& row,
                                                  const std::optional<EventTime>& time) {
+  AppendValues(row, time);
+  return {HashBytes(readings_[0]), HashBytes(readings_[1])};
+}
+
+void RowKeyHasher::AppendValues(const TableRow& row, const std::optional<EventTime>& time) {
   readings_.fill(row.label ? "1" : "0");
   if (row.weight != 1) {
     readings_.fill(row.label ? "w1" : "w0");
     AppendNumber(fmt::to_string(row.weight));
   }
-  for (const size_t slot : hashed_slots_) AppendField(slot, row.values[slot]);
+  for (const size_t slot : original_slots_) AppendField(slot, row.values[slot]);
   if (time) AppendText(fmt::to_string(time->first));
-  return {HashBytes(readings_[0]), HashBytes(readings_[1])};
+}
+
+ValueHashes RowKeyHasher::HashReadings() {
+  const auto hash_reading = [this](size_t index) {
+    return static_cast<uint32_t>(HashBytes(readings_[index]));
+  };
+  ValueHashes hashes{.readings = {hash_reading(0), hash_reading(1)}};
+  char& label = readings_[0][readings_[0].starts_with('w') ? 1 : 0];
+  label ^= '0' ^ '1';
+  hashes.opposite_label = hash_reading(0);
+  label ^= '0' ^ '1';
+  return hashes;
 }
 
 }  // namespace neurocut::tools

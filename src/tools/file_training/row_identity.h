@@ -2,6 +2,8 @@
 // that was learned before is learned again, or is refused as changed.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <optional>
 #include <string>
@@ -15,11 +17,19 @@
 
 namespace neurocut::tools {
 
+// Of a row's label, weight, fields and time.
+struct ValueHashes {
+  // One for each reading of the row's numbers. For most rows they are equal.
+  std::array<uint32_t, 2> readings{};
+  uint32_t opposite_label = 0;  // The first reading, if the row had the other label.
+};
+
 struct RowIdentity {
   std::string normalized_id;
   runtime::RowKey key;
-  // Of the other reading of the row's numbers. For most rows it equals that of `key`.
-  uint32_t second_value_hash = 0;
+  // Without added fields, and then with one more of those that have a value, oldest first. A row
+  // is learned with the last, so one that was learned before an addition has an earlier one.
+  absl::InlinedVector<ValueHashes, 1> value_hashes;
 };
 
 // Gives a row a common key in CSV and in JSON Lines. Not thread-safe.
@@ -31,10 +41,13 @@ class RowKeyHasher {
   // Fails for an empty `id`, and for one that is a rounded number.
   StatusOr<RowIdentity> HashRow(std::string_view id, const TableRow& row,
                                 const std::optional<EventTime>& time);
-  // Hashes the label, weight, fields and time, once for each reading of the row's numbers.
+  // Hashes the label, weight, time and the fields that were not added, once for each reading of the
+  // row's numbers.
   std::array<uint64_t, 2> HashValues(const TableRow& row, const std::optional<EventTime>& time);
 
  private:
+  void AppendValues(const TableRow& row, const std::optional<EventTime>& time);
+  ValueHashes HashReadings();
   void AppendText(std::string_view text);
   void AppendNumber(std::string_view text);
   void AppendField(size_t slot, const std::string& text);
@@ -42,8 +55,8 @@ class RowKeyHasher {
   size_t categorical_count_;
   size_t first_timestamp_slot_;
   bool has_array_values_;
-  // Without added fields, so that an addition changes no learned row's key.
-  std::vector<size_t> hashed_slots_;
+  std::vector<size_t> original_slots_;
+  std::vector<size_t> added_slots_;  // Oldest first.
   // By slot. Absent for a field that is read verbatim.
   std::vector<std::optional<model::CategoryRules>> category_rules_;
   std::array<std::string, 2> readings_;  // The bytes that each reading of the values hashes.

@@ -10,7 +10,6 @@
 #include "api/http/json_text.h"
 #include "base/bytes.h"
 #include "base/files.h"
-#include "tools/file_training/row_identity.h"
 #include "tools/tables/cell_text.h"
 #include "tools/tables/spelling_counter.h"
 
@@ -51,6 +50,14 @@ Status CheckSpellings(const model::FeatureSettings& features,
   return OkStatus();
 }
 
+std::span<const uint32_t> ListDistinctReadings(const ValueHashes& hashes) {
+  return std::span(hashes.readings).first(hashes.readings[0] == hashes.readings[1] ? 1 : 2);
+}
+
+runtime::RowKey ReplaceValueHash(runtime::RowKey key, uint32_t value_hash) {
+  return {key.id, uint64_t{key.GetSpellingHash()} << 32 | value_hash};
+}
+
 }  // namespace
 
 StatusOr<RowSpool> RowSpool::Create(std::string id_column, std::string time_column, int64_t now,
@@ -75,6 +82,7 @@ Status RowSpool::AddFile(const std::string& path, const ModelDescription& model,
                          TableOptions options, const NoteHandler& on_note) {
   // The id is then the first of TableRow::ids, and the time the last.
   options.id_columns.clear();
+  options.inferred_negative_value = inferred_negative_value_;
   if (!id_column_.empty()) options.id_columns.push_back(id_column_);
   if (!time_column_.empty()) {
     options.id_columns.push_back(options.time_column = time_column_);
@@ -126,10 +134,14 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
         long_ids_.resize(row_count());
         long_ids_.push_back(id);
       }
-      float32_ids.AddId(row_count(), identity->normalized_id);
+      if (const float value = float32_ids.AddId(row_count(), identity->normalized_id); value != 0) {
+        float32_ids_.resize(row_count());
+        float32_ids_.push_back(value);
+      }
       keys_.push_back(identity->key);
-      second_value_hashes_.push_back(identity->second_value_hash);
-    } else if (time && has_several_inputs_) {
+      std::ranges::copy(identity->value_hashes, std::back_inserter(identity_hashes_));
+      identity_hash_offsets_.push_back(identity_hashes_.size());
+    } else if (has_several_inputs_) {
       value_hashes_.push_back(hasher.HashValues(cells, time));
     }
     if (std::fwrite(row.json.data(), row.json.size(), 1, json_file_.get()) != 1) {
@@ -158,25 +170,68 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
   if (const auto index = FindRoundedRun(long_ids)) file.rounded_id_row = file.begin + *index;
   file.float32_id_row = float32_ids.FindFirstRow();
   file.doubtful_ids = float32_ids.ListDoubtfulIds();
+  for (const Float32Id& id : file.doubtful_ids) doubtful_rows_.insert(id.row_index);
   MarkCounterIdsAsExact(long_ids);
   file.spelling_error = CheckSpellings(
       features, spellings, {file.row_count() - file.positive_count, file.positive_count});
   return OkStatus();
 }
 
+std::span<const ValueHashes> RowSpool::GetIdentityHashes(uint64_t row_index) const {
+  return std::span(identity_hashes_)
+      .first(identity_hash_offsets_[row_index + 1])
+      .subspan(identity_hash_offsets_[row_index]);
+}
+
+std::span<const uint32_t> RowSpool::GetOriginalReadings(uint64_t row_index) const {
+  return ListDistinctReadings(GetIdentityHashes(row_index).front());
+}
+
 KeyList RowSpool::ListKeys(uint64_t row_index) const {
-  if (keys_.empty()) return {};
-  const runtime::RowKey key = keys_[row_index];
-  const uint32_t value_hash = second_value_hashes_[row_index];
-  if (value_hash == key.GetValueHash()) return {key};
-  return {key, runtime::RowKey{key.id, uint64_t{key.GetSpellingHash()} << 32 | value_hash}};
+  KeyList keys;
+  if (keys_.empty()) return keys;
+  for (const uint32_t hash : ListDistinctReadings(GetIdentityHashes(row_index).back())) {
+    keys.push_back(ReplaceValueHash(keys_[row_index], hash));
+  }
+  return keys;
+}
+
+KeyList RowSpool::ListPossibleKeys(uint64_t row_index) const {
+  KeyList keys;
+  for (const ValueHashes& hashes : GetIdentityHashes(row_index) | std::views::reverse) {
+    for (const uint32_t hash : ListDistinctReadings(hashes)) {
+      keys.push_back(ReplaceValueHash(keys_[row_index], hash));
+    }
+  }
+  return keys;
+}
+
+KeyList RowSpool::ListOppositeLabelKeys(uint64_t row_index) const {
+  KeyList keys;
+  for (const ValueHashes& hashes : GetIdentityHashes(row_index)) {
+    keys.push_back(ReplaceValueHash(keys_[row_index], hashes.opposite_label));
+  }
+  return keys;
 }
 
 KeyList RowSpool::ListRoundingKeys(uint64_t row_index) const {
   KeyList keys;
+  if (HasDoubtfulId(row_index)) {
+    keys = ListFloat32Keys(row_index);
+    keys.push_back(kFloat32MarkerKey);
+  }
   if (row_index >= long_ids_.size()) return keys;
-  for (const runtime::RowKey key : ListKeys(row_index)) {
-    long_ids_[row_index].AppendRoundingKeys(key.GetValueHash(), keys);
+  for (const uint32_t hash : GetOriginalReadings(row_index)) {
+    long_ids_[row_index].AppendRoundingKeys(hash, keys);
+  }
+  return keys;
+}
+
+KeyList RowSpool::ListFloat32Keys(uint64_t row_index) const {
+  KeyList keys;
+  if (row_index >= float32_ids_.size() || float32_ids_[row_index] == 0) return keys;
+  for (const uint32_t hash : GetOriginalReadings(row_index)) {
+    keys.push_back(MakeFloat32Key(float32_ids_[row_index], hash));
   }
   return keys;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <cstdint>
 #include <cstdio>
@@ -14,6 +16,7 @@
 #include "runtime/row_key.h"
 #include "tools/file_training/event_time.h"
 #include "tools/file_training/rounded_ids.h"
+#include "tools/file_training/row_identity.h"
 #include "tools/tables/request_rows.h"
 
 namespace neurocut::tools {
@@ -61,9 +64,17 @@ class RowSpool {
 
   // One key for each reading of the row's numbers. The first is that in keys().
   KeyList ListKeys(uint64_t row_index) const;
-  // LongId::AppendRoundingKeys for each reading.
+  // Those, and the keys that the row has if it was learned before some of its fields were added.
+  KeyList ListPossibleKeys(uint64_t row_index) const;
+  // The keys that the row has if it was learned with the other label.
+  KeyList ListOppositeLabelKeys(uint64_t row_index) const;
+  // LongId::AppendRoundingKeys for each reading. For a doubtful id, ListFloat32Keys and
+  // kFloat32MarkerKey.
   KeyList ListRoundingKeys(uint64_t row_index) const;
-  // RowKeyHasher::HashValues. Empty unless there are times, no ids, and several inputs.
+  // MakeFloat32Key for each reading. Empty unless the id is an integer over 2^24.
+  KeyList ListFloat32Keys(uint64_t row_index) const;
+  bool HasDoubtfulId(uint64_t row_index) const { return doubtful_rows_.contains(row_index); }
+  // RowKeyHasher::HashValues. Empty unless there are several inputs, and no ids.
   std::span<const uint64_t> ListValueHashes(uint64_t row_index) const {
     return value_hashes_.empty() ? std::span<const uint64_t>() : value_hashes_[row_index];
   }
@@ -92,11 +103,16 @@ class RowSpool {
 
   RowSpool() = default;
   Status ReadRows(RequestRowReader& reader, SpooledFile& file);
+  // RowIdentity::value_hashes.
+  std::span<const ValueHashes> GetIdentityHashes(uint64_t row_index) const;
+  // The distinct readings without added fields, which a row has whenever it was learned.
+  std::span<const uint32_t> GetOriginalReadings(uint64_t row_index) const;
 
   std::string id_column_;
   std::string time_column_;
   int64_t now_ = 0;
   bool has_several_inputs_ = false;
+  std::shared_ptr<std::string> inferred_negative_value_ = std::make_shared<std::string>();
   std::string_view request_key_;
   std::vector<SpooledFile> files_;
   std::unique_ptr<std::FILE, FileCloser> json_file_;
@@ -108,8 +124,11 @@ class RowSpool {
   std::vector<uint64_t> line_numbers_;
   std::vector<uint64_t> prefix_hashes_;
   std::vector<runtime::RowKey> keys_;
-  std::vector<uint32_t> second_value_hashes_;
-  std::vector<LongId> long_ids_;  // It ends with the last id that is long.
+  std::vector<ValueHashes> identity_hashes_;
+  std::vector<uint64_t> identity_hash_offsets_ = {0};  // By row index.
+  std::vector<float> float32_ids_;  // Float32IdFinder::AddId. It ends with the last that is not 0.
+  absl::flat_hash_set<uint64_t> doubtful_rows_;  // Those of SpooledFile::doubtful_ids.
+  std::vector<LongId> long_ids_;                 // It ends with the last id that is long.
   std::vector<std::array<uint64_t, 2>> value_hashes_;
   std::vector<EventTime> times_;
 };

@@ -135,37 +135,58 @@ class Planner {
     return rows.empty() ? OkStatus() : MakeOverlappingFilesError(spool_, rows);
   }
 
-  // Of all learned rows, or only of those that other commands have added since `run` searched.
-  StatusOr<Horizon> FetchHorizon(const std::optional<RunRecord>& run) {
-    const auto key = run ? std::pair(run->searched_version, run->command) : HorizonKey();
+  // `selection` selects the learned rows that count. By default all do.
+  StatusOr<Horizon> FetchHorizon(wire::LearnedRowsQuery::Horizon selection = {}) {
+    selection.set_id_column(spool_.id_column());
+    selection.set_time_column(spool_.time_column());
+    selection.set_ignores_learned_until(options_.statements.DeclaresLearnedRows());
+    const std::string key = selection.SerializeAsString();
     if (const auto found = horizons_.find(key); found != horizons_.end()) return found->second;
     wire::LearnedRowsQuery query;
-    query.mutable_horizon()->set_id_column(spool_.id_column());
-    query.mutable_horizon()->set_time_column(spool_.time_column());
-    query.mutable_horizon()->set_after_version(key.first);
-    query.mutable_horizon()->set_excluded_command(key.second);
-    query.mutable_horizon()->set_ignores_learned_until(options_.statements.DeclaresLearnedRows());
+    *query.mutable_horizon() = std::move(selection);
     ASSIGN_OR_RETURN(const wire::LearnedRowsReply reply, QueryLearnedRows(client_, query));
     return horizons_[key] = reply.horizon();
   }
 
-  // Returns an earlier run that has shown the rows of a file to be new, and the index in the file
-  // from which on it has. Appended rows count as new at the source's last run.
-  std::pair<std::optional<RunRecord>, uint64_t> FindEarlierProof(size_t file_index) const {
-    std::optional<RunRecord> run = histories_[file_index].last_run;
-    if (!histories_[file_index].has_unknown_rows) {
-      // An interrupted run of the same command has judged the files that it did not reach too.
+  // Returns an earlier run that has shown the file's first `row_count` rows to be new, except those
+  // that it has handled. It has shown nothing about rows that were appended since.
+  std::optional<RunRecord> FindEarlierProof(size_t file_index) const {
+    const SourceHistory& own_history = histories_[file_index];
+    std::optional<RunRecord> run = own_history.last_run;
+    // An interrupted run of the same command has judged the files that it did not reach too. But
+    // under the name that the file had then, it may have skipped a similar prefix.
+    if (!own_history.has_unknown_rows && !own_history.has_similar_prefix) {
       for (const SourceHistory& history : histories_) {
         const std::optional<RunRecord>& other = history.last_run;
         if (other && other->command == command_ && other->has_only_new_rows != 0 &&
             (!run || run->searched_version < other->searched_version)) {
           run = other;
+          run->row_count = spool_.files()[file_index].row_count();
         }
       }
     }
-    if (run && run->relies_on_statement != 0 && options_.statements.DeclaresLearnedRows())
-      return {};
-    return {run, run && run->has_only_new_rows == 0 ? run->row_count : 0};
+    if (!run || run->has_only_new_rows == 0) return std::nullopt;
+    if (run->relies_on_statement != 0 && options_.statements.DeclaresLearnedRows()) {
+      return std::nullopt;
+    }
+    return run;
+  }
+
+  // Of the rows that other commands have added since `run` searched.
+  StatusOr<Horizon> FetchRecentHorizon(const RunRecord& run) {
+    wire::LearnedRowsQuery::Horizon selection;
+    selection.set_after_version(run.searched_version);
+    selection.set_excluded_command(run.command);
+    return FetchHorizon(std::move(selection));
+  }
+
+  // Of all learned rows except the file's own, which are different events from its other rows.
+  StatusOr<Horizon> FetchHorizonOfOtherSources(size_t file_index) {
+    wire::LearnedRowsQuery::Horizon selection;
+    if (!histories_[file_index].has_other_rows) {
+      selection.set_excluded_source(plan_.files[file_index].source_hash);
+    }
+    return FetchHorizon(std::move(selection));
   }
 
   bool IsAfter(uint64_t row, const Horizon& horizon) const {
@@ -186,20 +207,30 @@ class Planner {
 
   Status ProveRowsAreNew() {
     if (std::ranges::find(new_rows_, true) == new_rows_.end()) return OkStatus();
-    ASSIGN_OR_RETURN(Horizon full_horizon, FetchHorizon(std::nullopt));
+    ASSIGN_OR_RETURN(Horizon full_horizon, FetchHorizon());
     // Without ids, each file moves the horizon for the next. An empty model takes all of them.
     const bool moves_horizon = spool_.keys().empty() && full_horizon.has_time();
     std::vector<uint64_t> stated_rows;
     for (size_t file_index = 0; file_index < histories_.size(); ++file_index) {
       const SpooledFile& file = spool_.files()[file_index];
-      const auto [run, first_proven_index] = FindEarlierProof(file_index);
-      ASSIGN_OR_RETURN(const Horizon recent_horizon, run ? FetchHorizon(run) : full_horizon);
+      if (std::ranges::none_of(file.row_indices(),
+                               [this](uint64_t row) { return new_rows_[row]; })) {
+        continue;
+      }
+      const std::optional<RunRecord> run = FindEarlierProof(file_index);
+      ASSIGN_OR_RETURN(const Horizon horizon, histories_[file_index].last_run
+                                                  ? FetchHorizonOfOtherSources(file_index)
+                                                  : full_horizon);
+      ASSIGN_OR_RETURN(const Horizon recent_horizon, run ? FetchRecentHorizon(*run) : horizon);
+      const auto get_horizon = [&](uint64_t row) -> const Horizon& {
+        return run && row - file.begin < run->row_count ? recent_horizon : horizon;
+      };
       relies_on_statement_ |= run && run->relies_on_statement != 0;
       int64_t max_time = full_horizon.time();
       std::vector<uint64_t> unproven_rows;
       for (const uint64_t row : file.row_indices()) {
         if (!new_rows_[row]) continue;
-        if (!IsAfter(row, row - file.begin < first_proven_index ? full_horizon : recent_horizon)) {
+        if (!IsAfter(row, get_horizon(row))) {
           const std::optional<bool> is_learned = IsStatedAsLearned(row);
           if (is_learned == false && spool_.keys().empty() &&
               histories_[file_index].has_longer_run) {
@@ -214,9 +245,7 @@ class Planner {
           max_time = std::max(max_time, spool_.times()[row].last);
       }
       if (!unproven_rows.empty()) {
-        const bool is_recent = unproven_rows.front() - file.begin >= first_proven_index;
-        return MakeUnprovenRowsError(spool_, unproven_rows,
-                                     is_recent ? recent_horizon : full_horizon,
+        return MakeUnprovenRowsError(spool_, unproven_rows, get_horizon(unproven_rows.front()),
                                      histories_[file_index].similar_prefix_row_count);
       }
       if (moves_horizon) full_horizon.set_time(max_time);
@@ -259,8 +288,6 @@ class Planner {
     }
   }
 
-  using HorizonKey = std::pair<uint64_t, uint64_t>;
-
   BlockingClient& client_;
   const RowSpool& spool_;
   const IdMatcher& ids_;
@@ -272,7 +299,7 @@ class Planner {
   std::vector<bool> new_rows_;
   bool has_only_new_rows_ = true;
   bool relies_on_statement_ = false;
-  std::map<HorizonKey, Horizon> horizons_;
+  std::map<std::string, Horizon> horizons_;  // By the serialized query.
   SendPlan plan_;
 };
 

@@ -84,14 +84,24 @@ StatusOr<SourceHistory> FetchSourceHistory(BlockingClient& client, const RowSpoo
   SourceHistory history{.handled_rows = std::vector<bool>(file.row_count()),
                         .next_run_index = runs.size()};
   std::set<uint64_t> name_hashes = {name_hash};  // A copy takes over the history of its original.
+  uint64_t complete_row_count = 0;               // Of the newest complete run.
   for (size_t index = runs.size(); index-- > 0;) {
     const ProducerDescription& producer = runs[index];
     const std::optional<RunRecord> record = ParseRunRecord(producer.metadata);
+    const bool is_prefix = record && StartsWithRows(spool, file, *record);
+    history.has_other_rows |= !is_prefix && !producer.is_wholly_undone;
+    // A run skips what earlier runs have handled, so its sequences include those rows.
+    if (complete_row_count != 0) {
+      history.has_other_rows |=
+          is_prefix && record->row_count > complete_row_count && !producer.is_wholly_undone;
+      continue;
+    }
     history.has_longer_run |= record && record->name_hash == name_hash &&
                               record->row_count > file.row_count() && !producer.is_wholly_undone;
-    if (!record || !StartsWithRows(spool, file, *record)) continue;
+    if (!is_prefix) continue;
     // Different events can have equal rows, so a short file may start an unrelated one.
     if (record->row_count < file.row_count() && !name_hashes.contains(record->name_hash)) {
+      history.has_similar_prefix |= !producer.is_wholly_undone;
       if (IsComplete(producer, *record)) {
         history.similar_prefix_row_count =
             std::max(history.similar_prefix_row_count, record->row_count);
@@ -106,9 +116,9 @@ StatusOr<SourceHistory> FetchSourceHistory(BlockingClient& client, const RowSpoo
     }
     MarkHandledRows(producer, *record, history.handled_rows);
     history.has_unknown_rows |= !producer.possibly_undone_ranges.empty();
-    // A run skips what earlier runs have handled, so its sequences include those rows.
-    if (IsComplete(producer, *record)) break;
+    if (IsComplete(producer, *record)) complete_row_count = record->row_count;
   }
+  history.has_other_rows |= history.has_unknown_rows || history.has_similar_prefix;
   if (history.has_unknown_rows) history.last_run.reset();
   return history;
 }

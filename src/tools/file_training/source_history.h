@@ -44,6 +44,10 @@ struct SourceHistory {
   std::optional<RunRecord> last_run;
   std::string last_producer_id;
   uint64_t next_run_index = 0;
+  // The model may have rows of this source that are not handled_rows.
+  bool has_other_rows = false;
+  // A file of another name, of which the model has rows, equals the start of this one.
+  bool has_similar_prefix = false;
   // The most rows at the file's start that equal a wholly learned file of another name.
   uint64_t similar_prefix_row_count = 0;
 };

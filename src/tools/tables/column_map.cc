@@ -48,7 +48,7 @@ ColumnMap::ColumnMap(TableOptions options)
     : options_(std::move(options)),
       field_count_(options_.features.categorical.size() + options_.features.numeric.size()),
       names_(options_.features.categorical),
-      labels_(options_.positive_value, options_.negative_values),
+      labels_(options_.positive_value, options_.negative_values, options_.inferred_negative_value),
       id_occurrences_(options_.id_columns.size()) {
   names_.insert(names_.end(), options_.features.numeric.begin(), options_.features.numeric.end());
   if (!options_.label_column.empty()) names_.push_back(options_.label_column);

@@ -23,11 +23,16 @@ std::string MakeLabelKey(std::string_view text) {
 }  // namespace
 
 LabelParser::LabelParser(const std::optional<std::string>& positive_value,
-                         const std::vector<std::string>& negative_values)
-    : has_positive_value_(positive_value.has_value()) {
+                         const std::vector<std::string>& negative_values,
+                         std::shared_ptr<std::string> shared_label)
+    : has_positive_value_(positive_value.has_value()), shared_label_(std::move(shared_label)) {
   AddLabel(positive_value.value_or("1"));
   if (!positive_value) AddLabel("0");
   for (const std::string& value : negative_values) AddLabel(value);
+  if (shared_label_ && !shared_label_->empty()) {
+    AddLabel(*shared_label_);
+    inferred_location_ = "of an earlier file";
+  }
 }
 
 Status LabelParser::CheckLabelsDiffer() const {
@@ -86,15 +91,16 @@ Status LabelParser::InferNegativeLabel(std::string_view text, uint64_t line_numb
   }
   const std::string positive = api::QuoteExcerpt(labels_.front().text);
   std::string cause;
-  if (inferred_line_number_) {
-    cause = fmt::format("is neither --positive {} nor {}, the label on line {}", positive,
-                        api::QuoteExcerpt(labels_.back().text), *inferred_line_number_);
+  if (!inferred_location_.empty()) {
+    cause = fmt::format("is neither --positive {} nor {}, the label {}", positive,
+                        api::QuoteExcerpt(labels_.back().text), inferred_location_);
   } else if (labels_.size() > 1) {
     cause = fmt::format("is neither --positive {} nor a --negative value", positive);
   } else if (labels_.front().key.starts_with(MakeLabelKey(text))) {
     cause = fmt::format("may be a truncated {}", positive);
   } else {
-    inferred_line_number_ = line_number;
+    inferred_location_ = fmt::format("on line {}", line_number);
+    if (shared_label_) *shared_label_ = text;
     AddLabel(text);
     return OkStatus();
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -16,9 +17,11 @@ namespace neurocut::tools {
 class LabelParser {
  public:
   // Without `positive_value` the labels are 0 and 1. With it but without `negative_values`, the
-  // first other label in the file is the only negative one.
+  // first other label is the only negative one. The parsers of several inputs, one after another,
+  // agree on it through `shared_label`, which may be null and is at first empty.
   LabelParser(const std::optional<std::string>& positive_value,
-              const std::vector<std::string>& negative_values);
+              const std::vector<std::string>& negative_values,
+              std::shared_ptr<std::string> shared_label = nullptr);
 
   // Fails if the positive value is also a negative one.
   Status CheckLabelsDiffer() const;
@@ -45,7 +48,8 @@ class LabelParser {
 
   const bool has_positive_value_;
   std::vector<Label> labels_;  // The positive label, and then the negative ones.
-  std::optional<uint64_t> inferred_line_number_;
+  std::shared_ptr<std::string> shared_label_;
+  std::string inferred_location_;  // Where the negative label was first seen, if it is inferred.
 };
 
 }  // namespace neurocut::tools

@@ -32,6 +32,8 @@ struct TableOptions {
   std::optional<std::string> positive_value;
   // The label values that mean 0. If empty, the file may have one label beside positive_value.
   std::vector<std::string> negative_values;
+  // Optional. Inputs that are read with the same string must agree on that one label.
+  std::shared_ptr<std::string> inferred_negative_value;
   // The column with each row's sample weight. If empty, every weight is 1.
   std::string weight_column;
   // Columns that every row must have, for TableRow::ids.

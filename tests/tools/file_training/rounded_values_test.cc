@@ -248,11 +248,30 @@ TEST_F(RoundedValuesTest, SingleFloat32CopyOfALearnedRowIsRefused) {
   }
 }
 
+TEST_F(RoundedValuesTest, OriginalOfASingleFloat32CopyIsRefused) {
+  const std::string other_rows = FormatRow(223'456'789, "1") + FormatRow(123'456'791, "2");
+  ASSERT_EQ(TrainRows(FormatRow(323'456'789, "1")).value().applied_row_count, 1);
+  ASSERT_EQ(TrainRows(FormatRow(423'456'789, "1")).value().applied_row_count, 1);
+  EXPECT_EQ(service.GetQueriedKeyCount(), 2);  // The id, and the marker.
+  ASSERT_EQ(TrainRows(FormatRow(123'456'792, "1")).value().applied_row_count, 1);
+  const std::string text = other_rows + FormatRow(123'456'789, "1");
+  EXPECT_THAT(GetMessage(TrainRows(text, {"new"}).status()),
+              testing::ContainsRegex("^line 4: .*float32.*--assume exact-ids"));
+  EXPECT_EQ(TrainRows(text, {"exact-ids"}).value().applied_row_count, 3);
+}
+
+TEST_F(RoundedValuesTest, SingleFloat32CopyAndItsOriginalAreRefusedInOneCommand) {
+  const std::vector paths = {WriteText("a.csv", "id,amount,y\n123456792,1,0\n"),
+                             WriteText("b.csv", "id,amount,y\n123456789,1,0\n")};
+  EXPECT_THAT(TrainPaths(paths, {.id_column = "id"}).status(),
+              api::IsError(StatusCode::kAlreadyExists, "float32"));
+}
+
 // An expected failure: it asserts that one event is learned twice (journal/row-identity.md).
-TEST_F(RoundedValuesTest, KnownIssueOriginalOfASingleFloat32CopyIsLearned) {
-  for (const size_t id : {123'456'792, 123'456'789}) {
-    EXPECT_EQ(TrainRows(FormatRow(id, "1")).value().applied_row_count, 1);
-  }
+TEST_F(RoundedValuesTest, KnownIssueFloat32CopyAmongExactIdsIsLearned) {
+  ASSERT_EQ(TrainRows(FormatRow(123'456'789, "1")).value().applied_row_count, 1);
+  const std::string text = FormatRow(123'456'792, "1") + FormatRow(223'456'789, "1");
+  EXPECT_EQ(TrainRows(text).value().applied_row_count, 2);
 }
 
 TEST_F(RoundedValuesTest, EachReadingOfATinyFloat32IsTheSameRow) {

@@ -114,7 +114,8 @@ TEST_F(TrainContractTest, FileWithoutIdsOrTimesNeedsAStatement) {
               HasSubstr("lines 2 to 36 cannot be proven new. The model has learned rows of other "
                         "files, and no --id-column or --time-column is declared"));
   ASSERT_EQ(Train("b.csv", Slice(events, 25, 60), {.statements = {"learned-rows=5"}}), OkStatus());
-  ASSERT_EQ(Train("b.csv", Slice(events, 25, 80)), OkStatus());
+  EXPECT_THAT(GetRefusal("b.csv", Slice(events, 25, 80)), HasSubstr("lines 37 to 56 cannot"));
+  ASSERT_EQ(Train("b.csv", Slice(events, 25, 80), as_new), OkStatus());
   ASSERT_EQ(Train("c.csv", Slice(events, 80, 100), as_new), OkStatus());
   ExpectOnlyLearned(events);
 }
@@ -240,7 +241,7 @@ TEST_F(TrainContractTest, UndoneRowsCountAsAbsent) {
   service.RollBack(0);
   notes.clear();
   ASSERT_EQ(Train("c.jsonl", events), OkStatus());
-  EXPECT_THAT(notes, testing::Not(HasSubstr("--time-column")));
+  EXPECT_THAT(notes, HasSubstr("Using --time-column"));
   service.RollBack(10);  // This restores the first run.
   ASSERT_EQ(Train("a.csv", events), OkStatus());
   ExpectOnlyLearned(events);

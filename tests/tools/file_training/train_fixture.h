@@ -1,6 +1,8 @@
 // A gateway in front of a real AppliedBatchTable, and files of events whose fate tests can count.
 #pragma once
 
+#include <zlib.h>
+
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -248,15 +250,18 @@ class TrainFixture : public testing::Test {
     return events;
   }
 
+  // Compresses `text` for the suffix .gz.
   std::string WriteText(const std::string& name, std::string_view text) {
     std::filesystem::create_directories((directory_ / name).parent_path());
-    std::ofstream(directory_ / name, std::ios::binary) << text;
+    gzFile file = gzopen((directory_ / name).c_str(), name.ends_with(".gz") ? "w1" : "wT");
+    EXPECT_EQ(gzfwrite(text.data(), 1, text.size(), file), text.size());
+    EXPECT_EQ(gzclose(file), Z_OK);
     return directory_ / name;
   }
 
   // Writes JSON Lines for the suffix .jsonl, and else CSV. Event i is on line i + 2 in both.
   std::string WriteFile(const std::string& name, const Events& events) {
-    const bool is_json = name.ends_with(".jsonl");
+    const bool is_json = name.contains(".jsonl");
     std::string text = is_json ? "\n" : "y,customer,time,id\n";
     for (const Event& event : events) {
       text += is_json ? fmt::format(R"({{"id":"{}","time":{}123,"customer":{},"y":{}}})", event.id,

@@ -49,7 +49,7 @@ class TrainPropertyTest : public TrainFixture, public testing::WithParamInterfac
 
   TrainOptions DrawOptions() {
     const auto batch_rows = static_cast<uint32_t>(5 + random.DrawBelow(30));
-    return {.table = {.row_order = random.DrawBool(0.3) ? RowOrder::kShuffled : RowOrder::kFile},
+    return {.table = {.row_order = static_cast<RowOrder>(random.DrawBelow(3))},
             .id_column = has_ids ? "id" : "",
             .time_column = has_times ? "time" : "",
             .batch_rows = batch_rows,
@@ -207,6 +207,51 @@ class TrainPropertyTest : public TrainFixture, public testing::WithParamInterfac
     }
   }
 
+  // Appends those of `rows` that `file` lacks.
+  static void AppendEvents(const Events& rows, File& file) {
+    for (const Event& event : rows) {
+      if (std::ranges::count(file.events, event.logit, &Event::logit) == 0) {
+        file.events.push_back(event);
+      }
+    }
+  }
+
+  // Changes one of the `files` of a recurring command.
+  void ChangeFile() {
+    File& file = files[random.DrawBelow(files.size())];
+    File& other = files[random.DrawBelow(files.size())];
+    const uint64_t action = random.DrawBelow(7);
+    SCOPED_TRACE(fmt::format("change {} of {}", action, file.name));
+    if (action <= 1) AppendEvents(CreateEvents(1 + random.DrawBelow(30)), file);
+    if (action == 2) {  // A roll-up.
+      AppendEvents(Events(other.events), file);
+      if (&other != &file) other.events = CreateEvents(1 + random.DrawBelow(30));
+    }
+    if (action == 3) {  // A backfill reaches the rows of another file.
+      AppendEvents(Slice(events, random.DrawBelow(events.size()), events.size()), file);
+    }
+    if (action == 4) {  // A rename, which may compress or decompress the file.
+      file.name = fmt::format("{}.{}{}", name_count++, file.name.contains("csv") ? "csv" : "jsonl",
+                              random.DrawBool(0.5) ? ".gz" : "");
+    }
+    if (action == 5) file = MakeWindow();
+    if (action == 6) std::swap(file, other);
+  }
+
+  // Runs the recurring command. After a refusal, its files may be trained one at a time.
+  void RunJob() {
+    if (random.DrawBool(0.4)) {
+      if (random.DrawBool(0.5)) ChangeFile();
+      KillRun(files);
+      if (random.DrawBool(0.7)) ChangeFile();
+    }
+    if (RunTrain(files, DrawOptions()).ok()) return;
+    for (File& file : files) {
+      if (random.DrawBool(0.3)) file = {MakeName(), CreateEvents(1 + random.DrawBelow(30))};
+      TrainUntilLearned(file);
+    }
+  }
+
   Random random{static_cast<uint64_t>(GetParam())};
   bool has_ids = GetParam() % 2 == 0;
   bool has_times = GetParam() % 4 < 2;
@@ -234,12 +279,29 @@ TEST_P(TrainPropertyTest, EachEventIsLearnedOnceOrNothingIsApplied) {
   }
 }
 
+TEST_P(TrainPropertyTest, CommandWhoseFilesChangeLearnsNoEventTwice) {
+  for (int round = 0; round < 6 && !HasFailure(); ++round) {
+    // Only an empty model takes files without ids or times.
+    service.RollBack(0);
+    files.resize(2 + random.DrawBelow(2));
+    for (File& file : files) file = {MakeName(), CreateEvents(1 + random.DrawBelow(40))};
+    for (int step = 0; step < 5 && !HasFailure(); ++step) {
+      SCOPED_TRACE(fmt::format("round {}, step {}", round, step));
+      RunJob();
+      if (random.DrawBool(0.15)) RollBack();
+      ApplyLateBatches();
+      ChangeFile();
+    }
+  }
+}
+
 TEST_P(TrainPropertyTest, DailyFilesWithIdsAndTimesNeedNoStatement) {
   TrainOptions options = {.id_column = "id", .time_column = "time"};
   for (int day = 0; day < 20 && !HasFailure(); ++day) {
     const size_t begin = events.size() - std::min<size_t>(events.size(), random.DrawBelow(50));
     std::ranges::copy(MakeEvents(10 + random.DrawBelow(80)), std::back_inserter(events));
     const File file{"export.csv", Slice(events, begin, events.size())};
+    files.push_back({MakeName(), file.events});
     const uint64_t version = service.GetVersion();
     if (day > 0 && random.DrawBool(0.3)) KillRun({file});
     ASSERT_EQ(RunTrain({file}, options), OkStatus());
@@ -250,6 +312,9 @@ TEST_P(TrainPropertyTest, DailyFilesWithIdsAndTimesNeedNoStatement) {
     ApplyLateBatches();
     options = {};
   }
+  ExpectOnlyLearned(events);
+  service.RollBack(0);
+  ASSERT_EQ(RunTrain(files, options), OkStatus());
   ExpectOnlyLearned(events);
 }
 

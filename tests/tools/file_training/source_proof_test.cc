@@ -1,0 +1,127 @@
+// No name, prefix or earlier run replaces the proof that a row is new.
+#include "tests/tools/file_training/train_fixture.h"
+
+namespace neurocut::tools {
+namespace {
+
+using enum StatusCode;
+using testing::HasSubstr;
+
+class SourceProofTest : public TrainFixture {
+ protected:
+  const TrainOptions with_times = {.time_column = "time"};
+  const Events events = MakeEvents(100);
+};
+
+TEST_F(SourceProofTest, RowsThatMoveToAnotherFileOfTheCommandAreRefused) {
+  const auto train_files = [&](size_t history_end, size_t today_end, TrainOptions options) {
+    return TrainPaths({WriteFile("history.csv", Slice(events, 0, history_end)),
+                       WriteFile("today.csv", Slice(events, history_end, today_end))},
+                      std::move(options))
+        .status();
+  };
+  ASSERT_EQ(train_files(30, 60, with_times), OkStatus());
+  EXPECT_THAT(train_files(60, 100, {}), api::IsError(kAlreadyExists, "lines 32 to 61 of"));
+  const std::string statement = fmt::format("learned-until={}", events[59].time);
+  ASSERT_EQ(train_files(60, 100, {.statements = {statement}}), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(SourceProofTest, AppendedRowsAreComparedWithOlderSources) {
+  ASSERT_EQ(Train("recent.csv", Slice(events, 60, 100), with_times), OkStatus());
+  ASSERT_EQ(Train("backfill.csv", Slice(events, 0, 30), {.statements = {"new"}}), OkStatus());
+  EXPECT_THAT(GetRefusal("backfill.csv", events), HasSubstr("lines 32 to 101 cannot be proven"));
+}
+
+TEST_F(SourceProofTest, AppendedRowsAreComparedWithAnotherFileThatHasTheSameFirstRow) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 30)), OkStatus());
+  Events rows = Slice(events, 30, 100);
+  rows.insert(rows.begin(), events.front());
+  ASSERT_EQ(Train("b.csv", rows, {.statements = {"learned-rows=1"}}), OkStatus());
+  rows.push_back(events[5]);
+  EXPECT_THAT(GetRefusal("b.csv", rows), HasSubstr("line 73 cannot be proven new"));
+}
+
+TEST_F(SourceProofTest, FileGrowsWithinTheSecondOfItsOwnLastRow) {
+  ASSERT_EQ(Train("a.csv", events, with_times), OkStatus());
+  Events rows = MakeEvents(20);
+  ASSERT_EQ(Train("b.csv", rows), OkStatus());
+  std::ranges::copy(MakeEvents(20, /*time_step=*/0), std::back_inserter(rows));
+  EXPECT_EQ(TrainPaths({WriteFile("b.csv", rows)}).value().applied_row_count, 20);
+}
+
+TEST_F(SourceProofTest, InterruptedCommandProvesNothingAboutThePrefixOfARenamedFile) {
+  ASSERT_EQ(Train("b.csv", Slice(events, 40, 70)), OkStatus());
+  const std::string first_path = WriteFile("a.csv", Slice(events, 0, 40));
+  KillNextRun(2);
+  ASSERT_EQ(
+      TrainPaths({first_path, WriteFile("b.csv", Slice(events, 40, 100))}, {.statements = {"new"}})
+          .status()
+          .code(),
+      kPermissionDenied);
+  EXPECT_THAT(TrainPaths({first_path, WriteFile("c.csv", Slice(events, 40, 100))}).status(),
+              api::IsError(kAlreadyExists, "cannot be proven new"));
+  ASSERT_EQ(TrainPaths({first_path, WriteFile("b.csv", Slice(events, 40, 100))}).status(),
+            OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(SourceProofTest, FilesWithoutColumnsAreRefusedIfTheyShareARow) {
+  const std::vector paths = {WriteFile("a.csv", Slice(events, 0, 60)),
+                             WriteFile("b.jsonl", Slice(events, 58, 100))};
+  EXPECT_THAT(GetMessage(TrainPaths(paths).status()),
+              testing::ContainsRegex("^lines 2 to 3 of .*b.jsonl: .*--assume disjoint-files"));
+  ExpectOnlyLearned({});
+  EXPECT_EQ(TrainPaths(paths, {.statements = {"disjoint-files"}}).value().applied_row_count, 102);
+}
+
+TEST_F(SourceProofTest, CommandOfManyFilesIsNotRefusedByItsOwnExpiredIds) {
+  ASSERT_EQ(Train("a.csv", events, {.id_column = "id", .time_column = "time"}), OkStatus());
+  const Events rows = MakeEvents(900);
+  std::vector<Events> parts(30);
+  for (size_t index = 0; index < rows.size(); ++index) parts[index % 30].push_back(rows[index]);
+  std::vector<std::string> paths;
+  paths.reserve(parts.size());
+  for (const Events& part : parts) paths.push_back(WriteFile(fmt::to_string(paths.size()), part));
+  EXPECT_EQ(TrainPaths(paths).value().applied_row_count, 900);
+}
+
+TEST_F(SourceProofTest, ColumnsOutlastARollbackOfTheirDeclaration) {
+  const std::string path = WriteText("a.csv", "y,customer,time,id,w\n0,1,1711929600,a,2\n");
+  ASSERT_TRUE(
+      TrainPaths({path},
+                 {.table = {.weight_column = "w"}, .id_column = "id", .time_column = "time"})
+          .ok());
+  service.RollBack(0);
+  service.ReloadTable();
+  EXPECT_EQ(TrainPaths({path}).value().applied_weight, 2);
+  EXPECT_THAT(notes, HasSubstr(R"(Using --id-column "id")"));
+  EXPECT_THAT(notes, HasSubstr(R"(Using --time-column "time")"));
+}
+
+TEST_F(SourceProofTest, EqualIdOfAnotherColumnIsAnotherEventUnlessTheTimedRowIsEqual) {
+  const auto train_text = [&](const std::string& id_column, std::string_view rows) {
+    const std::string text = fmt::format("y,customer,time,{}\n{}", id_column, rows);
+    return TrainPaths({WriteText(id_column + ".csv", text)},
+                      {.id_column = id_column, .time_column = "time"});
+  };
+  ASSERT_TRUE(train_text("payment", "0,1,1711929600,1\n0,2,1711929601,2\n").ok());
+  EXPECT_EQ(train_text("order", "0,3,1711929602,1\n").value().applied_row_count, 1);
+  const TrainSummary summary =
+      train_text("renamed", "0,2,1711929601,2\n0,4,1711929603,3\n").value();
+  EXPECT_EQ(summary.applied_row_count, 1);
+  EXPECT_EQ(summary.skipped_row_count, 1);
+}
+
+TEST_F(SourceProofTest, FilesOfOneCommandHaveOneNegativeLabel) {
+  const std::vector paths = {WriteText("a.csv", "y,customer\nlegit,1\nfraud,2\n"),
+                             WriteText("b.csv", "y,customer\npending,3\n")};
+  EXPECT_THAT(TrainPaths(paths, {.table = {.positive_value = "fraud"}}).status(),
+              api::IsError(kInvalidArgument, R"(nor "legit", the label of an earlier file)"));
+  ExpectOnlyLearned({});
+  const std::string third_path = WriteText("c.csv", "y,customer\nLEGIT,3\n");
+  EXPECT_TRUE(TrainPaths({paths[0], third_path}, {.table = {.positive_value = "fraud"}}).ok());
+}
+
+}  // namespace
+}  // namespace neurocut::tools
