@@ -9,6 +9,7 @@
 #include "tools/cli/command.h"
 #include "tools/cli/file_options.h"
 #include "tools/file_training/event_time.h"
+#include "tools/ingest/kafka_client.h"
 #include "tools/ingest/run_ingest.h"
 #include "tools/tables/line_reader.h"
 
@@ -37,7 +38,8 @@ Status ReadKafkaProperties(const std::string& path, ingest::KafkaProperties& pro
     ASSIGN_OR_RETURN(const bool has_line, lines.ReadNonBlankLine());
     if (!has_line) return OkStatus();
     if (lines.line()[lines.line().find_first_not_of(" \t\r")] == '#') continue;
-    const Status status = ingest::AddKafkaProperty(lines.line(), properties);
+    Status status = ingest::AddKafkaProperty(lines.line(), properties);
+    if (status.ok()) status = ingest::CheckLastKafkaProperty(properties);
     if (!status.ok()) return lines.AddLocation(status, lines.line_number());
   }
 }
@@ -62,9 +64,6 @@ StatusOr<ingest::IngestOptions> ConvertArguments(const IngestArguments& argument
     RETURN_IF_ERROR(
         AddContext(ingest::AddKafkaProperty(text, options.kafka_properties), "--kafka-option"));
   }
-  for (const std::string& text : arguments.skipped_offsets) {
-    RETURN_IF_ERROR(ingest::AddSkippedOffsets(text, options));
-  }
   if (options.has_label_join()) {
     ASSIGN_OR_RETURN(options.label_delay_seconds,
                      ParseDurationSeconds("--label-delay", arguments.label_delay));
@@ -84,6 +83,9 @@ StatusOr<ingest::IngestOptions> ConvertArguments(const IngestArguments& argument
   options.on_note = PrintNote;
   options.is_stop_requested = HasStopSignal;
   RETURN_IF_ERROR(ingest::CompleteOptions(options));
+  for (const std::string& text : arguments.skipped_offsets) {
+    RETURN_IF_ERROR(ingest::AddSkippedOffsets(text, options));
+  }
   return options;
 }
 
@@ -138,7 +140,7 @@ void AddRecoveryOptions(CLI::App& command, IngestArguments& arguments) {
       ->excludes(replay);
   command
       .add_option("--skip-offsets", arguments.skipped_offsets,
-                  "TOPIC:PARTITION:FIRST-LAST that must not be learned; may be repeated")
+                  "[STREAM/]TOPIC:PARTITION:FIRST-LAST that must not be learned; may be repeated")
       ->allow_extra_args(false);
   command.add_option("--start-time", arguments.start_time,
                      "Skip the rows with an earlier event time");

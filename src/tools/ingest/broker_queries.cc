@@ -1,10 +1,48 @@
 #include "tools/ingest/broker_queries.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
+#include <functional>
 #include <span>
 
 namespace neurocut::tools::ingest {
+namespace {
+
+struct QueryResult {
+  rd_kafka_resp_err_t code = RD_KAFKA_RESP_ERR_NO_ERROR;
+  int64_t value = 0;
+};
+
+constexpr QueryResult kTimeoutResult = {RD_KAFKA_RESP_ERR__TIMED_OUT};
+
+QueryResult QueryPartitionCount(rd_kafka_t* handle, rd_kafka_topic_t* topic) {
+  const rd_kafka_metadata_t* reply = nullptr;
+  rd_kafka_resp_err_t code = RD_KAFKA_RESP_ERR_NO_ERROR;
+  // Each attempt asks any connected broker, so one that hangs costs only a part of the timeout.
+  for (const int percent : {5, 10, 25, 60}) {
+    code = rd_kafka_metadata(handle, /*all_topics=*/0, topic, &reply,
+                             kBrokerTimeoutMs * percent / 100);
+    if (code != RD_KAFKA_RESP_ERR__TIMED_OUT && code != RD_KAFKA_RESP_ERR__TRANSPORT) break;
+  }
+  if (code != RD_KAFKA_RESP_ERR_NO_ERROR) return {code};
+  const KafkaPointer<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(reply);
+  if (reply->topic_cnt != 1) return {RD_KAFKA_RESP_ERR__BAD_MSG};
+  return {reply->topics->err, reply->topics->partition_cnt};
+}
+
+QueryResult QueryOffset(rd_kafka_t* handle, const TopicPartition& partition, int64_t position) {
+  const PartitionList list(rd_kafka_topic_partition_list_new(1));
+  rd_kafka_topic_partition_t& entry =
+      *rd_kafka_topic_partition_list_add(list.get(), partition.topic.c_str(), partition.index);
+  entry.offset = position;
+  const rd_kafka_resp_err_t code = rd_kafka_offsets_for_times(handle, list.get(), kBrokerTimeoutMs);
+  // The entry has the cause if the partition has no leader.
+  const bool has_cause = entry.err && entry.err != RD_KAFKA_RESP_ERR__IN_PROGRESS;
+  return {has_cause ? entry.err : code, entry.offset};
+}
+
+}  // namespace
 
 StatusOr<BrokerQueries> BrokerQueries::Create(const IngestOptions& options) {
   ASSIGN_OR_RETURN(auto client, PartitionCursor::CreateClient(options, /*prefetch_bytes=*/4 << 20));
@@ -13,48 +51,59 @@ StatusOr<BrokerQueries> BrokerQueries::Create(const IngestOptions& options) {
 
 StatusOr<int32_t> BrokerQueries::FetchPartitionCount(const std::string& topic) {
   ASSIGN_OR_RETURN(rd_kafka_topic_t* const handle, client_->GetTopic(topic));
-  const rd_kafka_metadata_t* reply = nullptr;
-  rd_kafka_resp_err_t code =
-      rd_kafka_metadata(client_->handle(), /*all_topics=*/0, handle, &reply, kBrokerTimeoutMs);
-  const KafkaPointer<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(reply);
-  if (code == RD_KAFKA_RESP_ERR_NO_ERROR) {
-    code = reply->topic_cnt == 1 ? reply->topics->err : RD_KAFKA_RESP_ERR__BAD_MSG;
-  }
-  if (code == RD_KAFKA_RESP_ERR_NO_ERROR && reply->topics->partition_cnt > 0) {
-    return reply->topics->partition_cnt;
-  }
+  const auto [code, count] =
+      client_->RunBlockingCall(std::bind(QueryPartitionCount, client_->handle(), handle))
+          .value_or(kTimeoutResult);
+  if (code == RD_KAFKA_RESP_ERR_NO_ERROR && count > 0) return static_cast<int32_t>(count);
   return client_->MakeRequestError("cannot list the partitions of the topic " + topic,
                                    code ? code : RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART);
 }
 
 std::string BrokerQueries::GetClusterId() const {
-  char* const text = rd_kafka_clusterid(client_->handle(), kBrokerTimeoutMs);
+  char* const text = rd_kafka_clusterid(client_->handle(), /*timeout_ms=*/0);
   std::string id = text == nullptr ? "" : text;
   rd_kafka_mem_free(client_->handle(), text);
   return id;
 }
 
 StatusOr<OffsetRange> BrokerQueries::FetchRetainedOffsets(const TopicPartition& partition) {
-  OffsetRange range;
-  const rd_kafka_resp_err_t code =
-      rd_kafka_query_watermark_offsets(client_->handle(), partition.topic.c_str(), partition.index,
-                                       &range.begin, &range.end, kBrokerTimeoutMs);
-  if (code == RD_KAFKA_RESP_ERR_NO_ERROR) return range;
-  return client_->MakeRequestError("cannot query the offsets of " + partition.ToString(), code);
+  // rd_kafka_query_watermark_offsets of version 2.0.2 ignores its timeout, and reports an empty
+  // partition if the first of its two requests fails.
+  ASSIGN_OR_RETURN(const int64_t begin, FetchOffset(partition, RD_KAFKA_OFFSET_BEGINNING));
+  ASSIGN_OR_RETURN(const int64_t end, FetchEndOffset(partition));
+  return OffsetRange{begin, end};
+}
+
+StatusOr<int64_t> BrokerQueries::FetchOffset(const TopicPartition& partition, int64_t position) {
+  const auto [code, offset] =
+      client_->RunBlockingCall(std::bind(QueryOffset, client_->handle(), partition, position))
+          .value_or(kTimeoutResult);
+  if (code == RD_KAFKA_RESP_ERR_NO_ERROR && offset >= 0) return offset;
+  return client_->MakeRequestError("cannot query the offsets of " + partition.ToString(),
+                                   code ? code : RD_KAFKA_RESP_ERR__BAD_MSG);
 }
 
 StatusOr<std::vector<KafkaMessage>> BrokerQueries::FetchMessages(const TopicPartition& partition,
                                                                  int64_t offset, size_t max_count) {
+  const auto make_timeout_error = [&] {
+    return client_->MakeRequestError("cannot fetch from " + partition.ToString(),
+                                     RD_KAFKA_RESP_ERR__TIMED_OUT);
+  };
+  if (!client_->AwaitResponse([&] { return fetching_partitions_.insert(partition).second; })) {
+    return make_timeout_error();
+  }
+  const absl::Cleanup release_partition = [&] { fetching_partitions_.erase(partition); };
   ASSIGN_OR_RETURN(const auto cursor, PartitionCursor::Open(*client_, partition, offset));
   std::vector<KafkaMessage> messages;
   while (messages.size() < max_count && !cursor->is_at_end()) {
-    ASSIGN_OR_RETURN(std::optional<KafkaMessage> message, cursor->ReadMessage(kBrokerTimeoutMs));
-    if (message) {
-      messages.push_back(*std::move(message));
-    } else if (!cursor->is_at_end()) {
-      return client_->MakeRequestError("cannot fetch from " + partition.ToString(),
-                                       RD_KAFKA_RESP_ERR__TIMED_OUT);
-    }
+    StatusOr<std::optional<KafkaMessage>> message;
+    const auto read_message = [&] {
+      message = cursor->ReadMessage();
+      return !message.ok() || message->has_value() || cursor->is_at_end();
+    };
+    if (!client_->AwaitResponse(read_message)) return make_timeout_error();
+    RETURN_IF_ERROR(message.status());
+    if (message->has_value()) messages.push_back(**std::move(message));
   }
   return messages;
 }
@@ -67,8 +116,11 @@ StatusOr<std::map<std::string, std::string>> BrokerQueries::FetchSettings(const 
       rd_kafka_queue_new(client_->handle()));
   rd_kafka_ConfigResource_t* request = resource.get();
   rd_kafka_DescribeConfigs(client_->handle(), &request, 1, nullptr, queue.get());
-  const KafkaPointer<rd_kafka_event_t, rd_kafka_event_destroy> event(
-      rd_kafka_queue_poll(queue.get(), kBrokerTimeoutMs));
+  KafkaPointer<rd_kafka_event_t, rd_kafka_event_destroy> event;
+  client_->AwaitResponse([&] {
+    event.reset(rd_kafka_queue_poll(queue.get(), /*timeout_ms=*/0));
+    return event != nullptr;
+  });
   const auto make_error = [&](rd_kafka_resp_err_t code) {
     return client_->MakeRequestError(fmt::format("cannot read {} of the topic {}", name, topic),
                                      code);

@@ -1,11 +1,10 @@
 #include "tools/ingest/dead_letter_writer.h"
 
+#include <bit>
+#include <utility>
+
 namespace neurocut::tools::ingest {
 namespace {
-
-void RecordDelivery(rd_kafka_t* /*handle*/, const rd_kafka_message_t* message, void* /*client*/) {
-  *static_cast<rd_kafka_resp_err_t*>(message->_private) = message->err;
-}
 
 bool IsTooLarge(rd_kafka_resp_err_t code) {
   return code == RD_KAFKA_RESP_ERR_MSG_SIZE_TOO_LARGE ||
@@ -21,10 +20,20 @@ StatusOr<std::unique_ptr<DeadLetterWriter>> DeadLetterWriter::Create(const Inges
   ASSIGN_OR_RETURN(auto client,
                    KafkaClient::Create(options, RD_KAFKA_PRODUCER,
                                        {{"acks", "all"},
+                                        {"linger.ms", "0"},
                                         {"message.max.bytes", "100000000"},
                                         {"message.timeout.ms", std::to_string(kBrokerTimeoutMs)}},
                                        configure));
-  return std::unique_ptr<DeadLetterWriter>(new DeadLetterWriter(options, std::move(client)));
+  std::unique_ptr<DeadLetterWriter> writer(new DeadLetterWriter(options, std::move(client)));
+  writer->client_->set_owner(writer.get());
+  return writer;
+}
+
+void DeadLetterWriter::RecordDelivery(rd_kafka_t* /*handle*/, const rd_kafka_message_t* message,
+                                      void* client) {
+  auto& self = *static_cast<DeadLetterWriter*>(static_cast<KafkaClient*>(client)->owner());
+  const auto entry = self.awaited_codes_.extract(std::bit_cast<uintptr_t>(message->_private));
+  if (entry) *entry.mapped() = message->err;
 }
 
 Status DeadLetterWriter::WriteLetters(std::span<const DeadLetter> letters) {
@@ -45,7 +54,8 @@ Status DeadLetterWriter::WriteLetters(std::span<const DeadLetter> letters) {
 
 std::vector<rd_kafka_resp_err_t> DeadLetterWriter::DeliverLetters(
     std::span<const DeadLetter> letters, bool includes_content) {
-  std::vector<rd_kafka_resp_err_t> codes(letters.size(), RD_KAFKA_RESP_ERR__IN_PROGRESS);
+  std::vector<rd_kafka_resp_err_t> codes(letters.size(), RD_KAFKA_RESP_ERR__TIMED_OUT);
+  const uintptr_t first_id = std::exchange(next_letter_id_, next_letter_id_ + letters.size());
   for (size_t index = 0; index < letters.size(); ++index) {
     const KafkaMessage& message = letters[index].message;
     const TopicPartition partition = message.GetPartition();
@@ -62,17 +72,26 @@ std::vector<rd_kafka_resp_err_t> DeadLetterWriter::DeliverLetters(
     const rd_kafka_resp_err_t code = rd_kafka_producev(
         client_->handle(), RD_KAFKA_VTYPE_TOPIC, options_.dead_letter_topic.c_str(),
         RD_KAFKA_VTYPE_KEY, key.data(), key.size(), RD_KAFKA_VTYPE_VALUE, value.data(),
-        value.size(), RD_KAFKA_VTYPE_HEADERS, headers.get(), RD_KAFKA_VTYPE_OPAQUE, &codes[index],
-        RD_KAFKA_VTYPE_END);
+        value.size(), RD_KAFKA_VTYPE_HEADERS, headers.get(), RD_KAFKA_VTYPE_OPAQUE,
+        std::bit_cast<void*>(first_id + index), RD_KAFKA_VTYPE_END);
     if (code == RD_KAFKA_RESP_ERR_NO_ERROR) {
       std::ignore = headers.release();  // The produced message owns them.
+      awaited_codes_[first_id + index] = &codes[index];
     } else {
       codes[index] = code;
     }
   }
-  // message.timeout.ms bounds the wait. No delivery report may outlive `codes`.
-  while (rd_kafka_flush(client_->handle(), kBrokerTimeoutMs) != RD_KAFKA_RESP_ERR_NO_ERROR) {
-  }
+  const auto find_awaited = [&] {
+    return std::pair(awaited_codes_.lower_bound(first_id),
+                     awaited_codes_.lower_bound(first_id + letters.size()));
+  };
+  client_->AwaitResponse([&] {
+    client_->PollErrorCount();  // It serves the delivery reports.
+    const auto [begin, end] = find_awaited();
+    return begin == end;
+  });
+  const auto [begin, end] = find_awaited();
+  awaited_codes_.erase(begin, end);
   return codes;
 }
 

@@ -43,21 +43,22 @@ struct IngestContext {
     }
   }
 
+  // Returns the error of a partition that stops at a malformed message.
+  Status MakeMalformedError(const DeadLetter& letter) const {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the message at offset {0} is malformed: {1}. Give --dead-letter-topic, or "
+                     "--skip-offsets {2}:{0}",
+                     letter.message.offset(), letter.cause,
+                     options.FormatSkipOption(letter.message.GetPartition()));
+  }
+
   const IngestOptions& options;
   BrokerQueries& brokers;
+  BlockingClient& cluster;
   StreamRecord& record;
   ParserPool& parsers;
   DeadLetterWriter* dead_letters;  // Null without a dead-letter topic.
   IngestCounts counts;
 };
-
-// Returns the error of a partition that stops at a malformed message.
-inline Status MakeMalformedError(const DeadLetter& letter) {
-  const TopicPartition partition = letter.message.GetPartition();
-  return MakeError(StatusCode::kInvalidArgument,
-                   "the message at offset {0} is malformed: {1}. Give --dead-letter-topic, or "
-                   "--skip-offsets {2}:{0}",
-                   letter.message.offset(), letter.cause, partition.ToString());
-}
 
 }  // namespace neurocut::tools::ingest

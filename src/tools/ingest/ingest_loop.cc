@@ -16,8 +16,18 @@ namespace {
 constexpr Duration kIdleDelay = 5ms;
 constexpr Duration kCommitInterval = 5s;
 constexpr Duration kSettingsInterval = 1s;
-// Unreachable partitions then still leave time for the group and the other partitions.
+// A quick query of the labels topic thus delays a step instead of omitting it.
+constexpr Duration kMaxLabelQueryWait = 50ms;
+// Slow gateways then still leave time for the group and the other partitions.
 constexpr Duration kMaxPlanningTime = 5s;
+
+// Returns 0 if no gateway knows it.
+StatusOr<uint64_t> FetchAppliedRowCount(BlockingClient& cluster) {
+  return ConvertResponse(cluster.FetchStatus(), [](const nlohmann::json& json) {
+    const nlohmann::json& count = json.at("applied_rows");
+    return count.is_null() ? 0 : count.get<uint64_t>();
+  });
+}
 
 }  // namespace
 
@@ -49,18 +59,42 @@ StatusOr<bool> IngestLoop::RunIteration() {
     }
     settings_time_ = BootClock::now();
   }
-  bool has_read_labels = false;
-  if (parts_.join != nullptr) {
-    ASSIGN_OR_RETURN(has_read_labels, parts_.join->ReadLabels(BootClock::now()));
-  }
+  parts_.consumer.PollErrorCount();  // A wait for labels must not count as a pause of the process.
+  RETURN_IF_ERROR(RecordStream(BootClock::now()));
+  ASSIGN_OR_RETURN(const bool has_read_labels, ReadLabels());
   RETURN_IF_ERROR(UpdateFeeds(BootClock::now()));
   const size_t earlier_batch_count = in_flight_batches_.size();
   RETURN_IF_ERROR(SendBatches(BootClock::now()));
-  RETURN_IF_ERROR(BuildStep(BootClock::now()));
+  if (!label_task_.is_suspended()) RETURN_IF_ERROR(BuildStep(BootClock::now()));
   RETURN_IF_ERROR(SendBatches(BootClock::now()));
   const bool has_batches = !in_flight_batches_.empty();
   RETURN_IF_ERROR(AwaitBatches(earlier_batch_count));
   return has_read_labels || has_batches;
+}
+
+Status IngestLoop::RecordStream(TimePoint now) {
+  if (is_stream_recorded_ || now < record_retry_time_) return OkStatus();
+  const std::optional<Status> result = record_task_.Run([this]() -> Status {
+    RETURN_IF_ERROR(parts_.context.record.CheckBrokerCluster());
+    ASSIGN_OR_RETURN(initial_row_count_, FetchAppliedRowCount(parts_.context.cluster));
+    return OkStatus();
+  });
+  if (!result) return OkStatus();
+  is_stream_recorded_ = result->ok();
+  if (!IsTransient(*result)) return *result;
+  parts_.reporter.NoteTransientError(*result);
+  record_retry_time_ = BootClock::now() + kRetryDelay;
+  return OkStatus();
+}
+
+StatusOr<bool> IngestLoop::ReadLabels() {
+  if (parts_.join == nullptr || !is_stream_recorded_) return false;
+  const auto read_labels = [this]() -> Status {
+    ASSIGN_OR_RETURN(has_read_labels_, parts_.join->ReadLabels(BootClock::now()));
+    return OkStatus();
+  };
+  RETURN_IF_ERROR(label_task_.Run(read_labels, kMaxLabelQueryWait).value_or(OkStatus()));
+  return std::exchange(has_read_labels_, false);
 }
 
 StatusOr<bool> IngestLoop::UpdateFields(TimePoint now) {
@@ -107,6 +141,7 @@ Status IngestLoop::UpdateFeeds(TimePoint now) {
   for (const int32_t index : assigned_partitions_) {
     feeds_.try_emplace(index, parts_.context, parts_.consumer, parts_.join, index);
   }
+  if (!is_stream_recorded_) return OkStatus();
   // The feed that has waited longest goes first.
   std::vector<PartitionFeed*> feeds;
   for (auto& [index, feed] : feeds_) feeds.push_back(&feed);
@@ -149,7 +184,11 @@ uint64_t IngestLoop::ChooseStepRows() const {
     applied_count += feed.applied_end_offset();
     offset_count += feed.GetEndOffset();
   }
-  return ChooseStreamStepRows(applied_count, offset_count);
+  // Offsets also count the messages that were deleted or skipped.
+  const auto [negative_count, positive_count] = parts_.context.counts.learned_rows;
+  const uint64_t earlier_count =
+      std::min(applied_count, initial_row_count_ + negative_count + positive_count);
+  return ChooseStreamStepRows(earlier_count, earlier_count + offset_count - applied_count);
 }
 
 Status IngestLoop::SendBatches(TimePoint now) {
@@ -186,6 +225,7 @@ Status IngestLoop::AwaitBatches(size_t batch_count) {
 }
 
 StatusOr<bool> IngestLoop::IsFinished() const {
+  if (label_task_.is_suspended()) return false;
   const auto feeds = feeds_ | std::views::values;
   if (feeds_.empty() || !std::ranges::all_of(feeds, &PartitionFeed::IsFinished)) return false;
   const bool stops_at_end = parts_.context.options.stops_at_end;

@@ -34,6 +34,10 @@ class IngestLoop {
  private:
   // Returns whether any work was done.
   StatusOr<bool> RunIteration();
+  // A new stream needs the offsets of all partitions, which each feed would otherwise query.
+  Status RecordStream(TimePoint now);
+  // Returns whether the join has advanced.
+  StatusOr<bool> ReadLabels();
   // Returns whether the unsent batches have all fields of the model.
   StatusOr<bool> UpdateFields(TimePoint now);
   Status UpdateFeeds(TimePoint now);
@@ -51,6 +55,13 @@ class IngestLoop {
   TimePoint commit_time_ = kDistantPast;
   TimePoint settings_time_ = kDistantPast;     // Of the last check of the fields and options.
   TimePoint field_retry_time_ = kDistantPast;  // The fields are not queried before it.
+  bool is_stream_recorded_ = false;
+  TimePoint record_retry_time_ = kDistantPast;
+  uint64_t initial_row_count_ = 0;  // What the model had learned when the stream was recorded.
+  bool has_read_labels_ = false;
+  BackgroundTask record_task_;
+  // While it is suspended, the join is partly updated, and must decide no row's label.
+  BackgroundTask label_task_;
 };
 
 }  // namespace neurocut::tools::ingest

@@ -37,7 +37,24 @@ Status CheckName(std::string_view option, std::string_view name, size_t max_size
                    option, max_size, api::QuoteExcerpt(name));
 }
 
+// Offsets are valid for one stream, and in a labels topic only until that is replaced.
+std::string GetOffsetScope(const IngestOptions& options, const std::string& topic) {
+  const std::string& name = options.stream_name.empty() ? options.topic : options.stream_name;
+  if (topic == options.topic || !options.labels_complete_time) return name;
+  return fmt::format("{}@{}", name, *options.labels_complete_time);
+}
+
 }  // namespace
+
+std::string IngestOptions::FormatSkipOption(const TopicPartition& partition) const {
+  const std::string scope = GetOffsetScope(*this, partition.topic);
+  return (scope == topic ? "" : scope + "/") + partition.ToString();
+}
+
+std::string IngestOptions::FormatSkipOption(const TopicPartition& partition,
+                                            OffsetRange range) const {
+  return fmt::format("{}:{}-{}", FormatSkipOption(partition), range.begin, range.end - 1);
+}
 
 OffsetRanges IngestOptions::GetSkippedOffsets(const TopicPartition& partition) const {
   OffsetRanges ranges;
@@ -65,7 +82,9 @@ Status AddKafkaProperty(std::string_view text, KafkaProperties& properties) {
 }
 
 Status AddSkippedOffsets(const std::string& text, IngestOptions& options) {
-  const std::vector<std::string> parts = absl::StrSplit(text, ':');
+  const size_t topic_offset = text.find('/') + 1;  // 0 without a stream.
+  const std::string scope = topic_offset == 0 ? options.topic : text.substr(0, topic_offset - 1);
+  const std::vector<std::string> parts = absl::StrSplit(text.substr(topic_offset), ':');
   const std::vector<std::string> bounds = absl::StrSplit(parts.back(), '-');
   int32_t index = 0;
   int64_t first = 0;
@@ -73,14 +92,17 @@ Status AddSkippedOffsets(const std::string& text, IngestOptions& options) {
   if (parts.size() != 3 || bounds.size() > 2 || !absl::SimpleAtoi(parts[1], &index) ||
       !absl::SimpleAtoi(bounds.front(), &first) || !absl::SimpleAtoi(bounds.back(), &last) ||
       index < 0 || last < first || last == kUnboundedOffset) {
-    return MakeError(kInvalid, "--skip-offsets must be TOPIC:PARTITION:FIRST-LAST, but is {}",
+    return MakeError(kInvalid,
+                     "--skip-offsets must be [STREAM/]TOPIC:PARTITION:FIRST-LAST, but is {}",
                      api::QuoteExcerpt(text));
   }
   if (parts[0].empty() || (parts[0] != options.topic && parts[0] != options.labels_topic)) {
     return MakeError(kInvalid, "--skip-offsets {} names neither --topic nor --labels-topic",
                      api::QuoteExcerpt(text));
   }
-  options.skipped_offsets.emplace(TopicPartition{parts[0], index}, OffsetRange{first, last + 1});
+  auto& ranges = scope == GetOffsetScope(options, parts[0]) ? options.skipped_offsets
+                                                            : options.foreign_skipped_offsets;
+  ranges.emplace(TopicPartition{parts[0], index}, OffsetRange{first, last + 1});
   return OkStatus();
 }
 

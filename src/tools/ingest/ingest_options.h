@@ -37,6 +37,9 @@ struct RollbackDecision {
 struct IngestOptions {
   bool has_label_join() const { return !labels_topic.empty(); }
   OffsetRanges GetSkippedOffsets(const TopicPartition& partition) const;
+  // The value of --skip-offsets for this stream, such as "payments:3" or "payments:3:100-199".
+  std::string FormatSkipOption(const TopicPartition& partition) const;
+  std::string FormatSkipOption(const TopicPartition& partition, OffsetRange range) const;
 
   std::string brokers;
   KafkaProperties kafka_properties;
@@ -63,6 +66,8 @@ struct IngestOptions {
   // The revision of the stream's stored options that this process may create.
   std::optional<uint64_t> options_revision;
   std::multimap<TopicPartition, OffsetRange> skipped_offsets;
+  // Those of --skip-offsets that name another stream or an earlier labels topic.
+  std::multimap<TopicPartition, OffsetRange> foreign_skipped_offsets;
   std::optional<RollbackDecision> rollback_decision;
   std::optional<uint32_t> step_rows;
   bool stops_at_end = false;
@@ -74,6 +79,7 @@ struct IngestOptions {
 
 // Each parses the value of one option.
 Status AddKafkaProperty(std::string_view text, KafkaProperties& properties);
+// Requires the topics, stream_name and labels_complete_time.
 Status AddSkippedOffsets(const std::string& text, IngestOptions& options);
 
 // Checks the options that depend on each other, and sets a default stream_name.

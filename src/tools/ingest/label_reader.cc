@@ -142,13 +142,14 @@ StatusOr<bool> LabelReader::AddMessage(KafkaMessage message, LabelProgress& prog
   if (!event.ok()) {
     DeadLetter letter{std::move(message), std::string(GetMessage(event.status()))};
     if (context_.dead_letters == nullptr) {
-      status_ = MakeMalformedError(letter);
+      status_ = context_.MakeMalformedError(letter);
     } else if (progress.malformed_run_length >= kMaxMalformedRunLength) {
       status_ =
           MakeError(StatusCode::kInvalidArgument,
                     "over {} consecutive labels are malformed; at offset {}: {}. To train "
                     "without them and their rows, give their range as --skip-offsets {}:FIRST-LAST",
-                    kMaxMalformedRunLength, offset, letter.cause, partition_.ToString());
+                    kMaxMalformedRunLength, offset, letter.cause,
+                    context_.options.FormatSkipOption(partition_));
     } else {
       ++progress.malformed_run_length;
       AddMalformedLabel(letter.message, progress.latest_time, StoredLabel::kMalformed);

@@ -23,7 +23,7 @@ using OffsetRanges = std::vector<OffsetRange>;
 OffsetRanges SubtractRanges(const OffsetRanges& ranges, OffsetRanges removed);
 OffsetRanges IntersectRanges(const OffsetRanges& ranges, const OffsetRanges& other);
 
-// In the syntax of --skip-offsets, such as "payments:3:100-199".
+// Such as "payments:3:100-199".
 std::string FormatOffsets(const std::string& topic, int32_t partition, OffsetRange range);
 
 }  // namespace neurocut::tools::ingest

@@ -1,11 +1,16 @@
 #include "tools/ingest/partition_cursor.h"
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 namespace neurocut::tools::ingest {
 namespace {
 
 constexpr size_t kMaxBufferedMessageCount = 256;
+constexpr std::array kCorruptionCodes = {
+    RD_KAFKA_RESP_ERR__BAD_MSG, RD_KAFKA_RESP_ERR__BAD_COMPRESSION,
+    RD_KAFKA_RESP_ERR__NOT_IMPLEMENTED, RD_KAFKA_RESP_ERR_INVALID_MSG};
 
 }  // namespace
 
@@ -32,38 +37,82 @@ StatusOr<std::unique_ptr<PartitionCursor>> PartitionCursor::Open(KafkaClient& cl
                                                                  const TopicPartition& partition,
                                                                  int64_t offset) {
   ASSIGN_OR_RETURN(rd_kafka_topic_t* const topic, client.GetTopic(partition.topic));
-  std::unique_ptr<PartitionCursor> cursor(
-      new PartitionCursor(client, topic, partition.index, offset));
-  // It fails only for a negative partition or an invalid offset.
-  NEUROCUT_CHECK(rd_kafka_consume_start(topic, partition.index, offset) == 0);
+  std::unique_ptr<PartitionCursor> cursor(new PartitionCursor(client, topic, partition));
+  cursor->StartFetching(offset);
   return cursor;
 }
 
-PartitionCursor::~PartitionCursor() { rd_kafka_consume_stop(topic_, index_); }
+// It waits for librdkafka's main thread, but for no broker.
+PartitionCursor::~PartitionCursor() { rd_kafka_consume_stop(topic_, partition_.index); }
 
-StatusOr<std::optional<KafkaMessage>> PartitionCursor::ReadMessage(int timeout_ms) {
-  if (buffer_.empty()) {
-    while (buffer_.size() < kMaxBufferedMessageCount) {
-      RawMessage message(rd_kafka_consume(topic_, index_, buffer_.empty() ? timeout_ms : 0));
-      if (!message) break;
-      buffer_.push_back(std::move(message));
-    }
-    if (client_.PollErrorCount() != error_count_) {
-      return client_.MakeRequestError("cannot fetch", RD_KAFKA_RESP_ERR__TRANSPORT);
-    }
-    if (buffer_.empty()) return std::nullopt;
+void PartitionCursor::StartFetching(int64_t offset) {
+  position_ = offset;
+  // librdkafka keeps an earlier cursor's error about an offset that was out of range.
+  while (RawMessage(rd_kafka_consume(topic_, partition_.index, /*timeout_ms=*/0))) {
   }
+  // It fails only for a negative partition or an invalid offset.
+  NEUROCUT_CHECK(rd_kafka_consume_start(topic_, partition_.index, offset) == 0);
+}
+
+Status PartitionCursor::FillBuffer() {
+  while (buffer_.size() < kMaxBufferedMessageCount) {
+    RawMessage message(rd_kafka_consume(topic_, partition_.index, /*timeout_ms=*/0));
+    if (!message) break;
+    buffer_.push_back(std::move(message));
+  }
+  // A partition that still gets messages is not on the broker that has failed.
+  const uint64_t error_count = client_.PollErrorCount();
+  if (std::exchange(error_count_, error_count) != error_count && buffer_.empty()) {
+    return client_.MakeRequestError("cannot fetch", RD_KAFKA_RESP_ERR__TRANSPORT);
+  }
+  if (!broker_id_ && !buffer_.empty()) broker_id_ = rd_kafka_message_broker_id(buffer_[0].get());
+  if (broker_id_ && client_.GetInterruptionTime(*broker_id_) > open_time_) {
+    return MakeError(StatusCode::kUnavailable, "the fetches from broker {} were interrupted",
+                     *broker_id_);
+  }
+  return OkStatus();
+}
+
+Status PartitionCursor::HandleFetchError(const rd_kafka_message_t& error) {
+  const std::string text = fmt::format("cannot fetch offset {} of {}: {}", position_,
+                                       partition_.ToString(), rd_kafka_message_errstr(&error));
+  if (std::ranges::count(kCorruptionCodes, error.err) == 0) return absl::UnavailableError(text);
+  const int64_t next_offset = SubtractRanges({{position_, kUnboundedOffset}},
+                                             client_.options().GetSkippedOffsets(partition_))
+                                  .front()
+                                  .begin;
+  if (next_offset == position_) {
+    // Another replica may be intact, so the error is transient.
+    return MakeError(StatusCode::kUnavailable,
+                     "{}. If the record batch is corrupt on all replicas, give --skip-offsets "
+                     "{}:{}-LAST with its last offset",
+                     text, client_.options().FormatSkipOption(partition_), position_);
+  }
+  buffer_.clear();
+  rd_kafka_consume_stop(topic_, partition_.index);
+  StartFetching(next_offset);
+  return OkStatus();
+}
+
+StatusOr<std::optional<KafkaMessage>> PartitionCursor::ReadMessage() {
+  if (buffer_.empty()) RETURN_IF_ERROR(FillBuffer());
+  if (buffer_.empty()) return std::nullopt;
   RawMessage message = std::move(buffer_.front());
   buffer_.pop_front();
   is_at_end_ = message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
+  if (message->err != RD_KAFKA_RESP_ERR_NO_ERROR && !is_at_end_) {
+    RETURN_IF_ERROR(HandleFetchError(*message));
+    return std::nullopt;
+  }
+  if (const int32_t broker_id = rd_kafka_message_broker_id(message.get());
+      broker_id != broker_id_) {
+    return MakeError(StatusCode::kUnavailable, "the leader of {} has changed to broker {}",
+                     partition_.ToString(), broker_id);
+  }
   if (is_at_end_) {
     position_ = std::max(position_, message->offset);
     if (buffer_.empty()) return std::nullopt;
     return ReadMessage();
-  }
-  if (message->err != RD_KAFKA_RESP_ERR_NO_ERROR) {
-    return MakeError(StatusCode::kUnavailable, "cannot fetch offset {}: {}", position_,
-                     rd_kafka_message_errstr(message.get()));
   }
   if (message->offset < position_) {
     return MakeError(StatusCode::kUnavailable, "the broker sent offset {} instead of {} or later",
@@ -76,8 +125,8 @@ StatusOr<std::optional<KafkaMessage>> PartitionCursor::ReadMessage(int timeout_m
 int64_t PartitionCursor::GetEndOffset() const {
   int64_t begin = -1;
   int64_t end = -1;
-  rd_kafka_get_watermark_offsets(client_.handle(), rd_kafka_topic_name(topic_), index_, &begin,
-                                 &end);
+  rd_kafka_get_watermark_offsets(client_.handle(), partition_.topic.c_str(), partition_.index,
+                                 &begin, &end);
   return end;
 }
 

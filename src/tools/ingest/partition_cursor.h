@@ -46,12 +46,13 @@ class PartitionCursor {
                                                              size_t prefetch_bytes);
   ~PartitionCursor();
 
-  // Returns nullopt if no message arrives within `timeout_ms`, or on reaching the end. After an
-  // error, the cursor must not be used again. It also fails after any lost connection, because the
-  // next one may reach another topic of the same name.
-  StatusOr<std::optional<KafkaMessage>> ReadMessage(int timeout_ms = 0);
+  // Never blocks. Returns nullopt if no message has arrived, or on reaching the end. After an
+  // error, the cursor must not be used again. All messages come from one connection to one broker,
+  // because another may have a truncated log or another topic of the same name: it fails instead.
+  // A corrupt record batch is an error, unless --skip-offsets names it.
+  StatusOr<std::optional<KafkaMessage>> ReadMessage();
 
-  // Each lower offset has been returned, or has no committed message.
+  // Each lower offset has been returned, has no committed message, or is corrupt and skipped.
   int64_t position() const { return position_; }
   // Whether the partition had no further message at the last fetch.
   bool is_at_end() const { return is_at_end_; }
@@ -61,19 +62,24 @@ class PartitionCursor {
  private:
   using RawMessage = KafkaPointer<rd_kafka_message_t, rd_kafka_message_destroy>;
 
-  PartitionCursor(KafkaClient& client, rd_kafka_topic_t* topic, int32_t index, int64_t offset)
+  PartitionCursor(KafkaClient& client, rd_kafka_topic_t* topic, TopicPartition partition)
       : client_(client),
         topic_(topic),
-        index_(index),
-        error_count_(client.PollErrorCount()),
-        position_(offset) {}
+        partition_(std::move(partition)),
+        error_count_(client.PollErrorCount()) {}
+
+  void StartFetching(int64_t offset);
+  Status FillBuffer();
+  Status HandleFetchError(const rd_kafka_message_t& error);
 
   KafkaClient& client_;
   rd_kafka_topic_t* const topic_;
-  const int32_t index_;
-  const uint64_t error_count_;
-  std::deque<RawMessage> buffer_;  // Received before any lost connection.
-  int64_t position_;
+  const TopicPartition partition_;
+  uint64_t error_count_;  // When a message last arrived.
+  const TimePoint open_time_ = BootClock::now();
+  std::optional<int32_t> broker_id_;  // Of the first response.
+  std::deque<RawMessage> buffer_;     // Received before any interruption.
+  int64_t position_ = 0;
   bool is_at_end_ = false;
 };
 

@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kIdleCheckInterval = 3s;
 constexpr Duration kMaxFetchWait = 1500ms;
+constexpr Duration kMaxPreparationWait = 5s;
+// A write that takes longer lets the rows of other partitions pass.
+constexpr Duration kMaxDeadLetterWait = 100ms;
 // A smaller lag may consist of transaction markers.
 constexpr int64_t kMinAwaitedLag = 100;
 constexpr size_t kMaxBatchBytes = 8 << 20;
@@ -17,19 +20,43 @@ constexpr size_t kMaxDeadLettersPerBatch = 1000;
 }  // namespace
 
 Status PartitionFeed::UpdatePlan(TimePoint now) {
+  preparation_time_ = NeedsPreparation() ? std::min(preparation_time_, now) : kDistantFuture;
+  if (is_stopped()) monitor_.RecordEmptyRead(kUnboundedOffset, now);
+  if (now < retry_time_) return OkStatus();
+  WriteDeadLetters();
   // A plan would not include the batches that are not yet applied.
-  if (in_flight_count_ > 0 || !unsent_batches_.empty() || now < retry_time_) return OkStatus();
-  if (segments_.empty()) {
-    const TimePoint start_time = BootClock::now();
-    RETURN_IF_ERROR(CloseAfterError(OpenFeed()));
-    // An unreachable leader blocks this thread until a timeout, so the others get as much time.
-    if (segments_.empty()) retry_time_ += BootClock::now() - start_time;
-    return OkStatus();
+  if (in_flight_count_ > 0 || !unsent_batches_.empty()) return OkStatus();
+  if (NeedsPreparation()) {
+    return CloseAfterError(
+        preparation_task_.Run([this] { return PrepareReading(); }).value_or(OkStatus()));
   }
   if (now < plan_time_ + kIdleCheckInterval) return OkStatus();
   plan_time_ = now;
   transient_error_ = CheckIdlePlan();
   return IsTransient(transient_error_) ? OkStatus() : transient_error_;
+}
+
+bool PartitionFeed::NeedsPreparation() const {
+  if (segments_.empty()) return true;
+  return !is_stopped() && (segments_.front().is_skipped ||
+                           (cursor_ && cursor_->has_message() && !is_cursor_checked_));
+}
+
+Status PartitionFeed::PrepareReading() {
+  if (segments_.empty()) return OpenFeed();
+  if (const Segment segment = segments_.front(); segment.is_skipped) {
+    ASSIGN_OR_RETURN(read_mark_, FetchReadMark(context_.brokers, partition_, segment.offsets.end));
+    open_batch_.skipped_offset_count += segment.offsets.end - segment.offsets.begin;
+    FinishBatchAt(segment.offsets.end);
+    return OkStatus();
+  }
+  // The leader may have changed since the feed opened. From here on, the cursor would fail.
+  if (!is_identified_) {
+    ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));
+  }
+  RETURN_IF_ERROR(context_.record.CheckLearnedMessages(partition_.index));
+  is_cursor_checked_ = true;
+  return OkStatus();
 }
 
 Status PartitionFeed::OpenFeed() {
@@ -51,7 +78,14 @@ Status PartitionFeed::OpenFeed() {
 
 Status PartitionFeed::CheckIdlePlan() {
   ASSIGN_OR_RETURN(const PartitionPlan plan, context_.record.FetchPlan(partition_.index));
-  if (MarkSkippedSegments(plan, partition_.index, context_.options) != segments_) CloseFeed();
+  const std::deque<Segment> segments =
+      MarkSkippedSegments(plan, partition_.index, context_.options);
+  // A refused row is in no segment of this feed, and each reopening would learn rows behind it.
+  const OffsetRange next = segments.front().offsets;
+  if (is_stopped() ? stop_offset_ < next.begin || stop_offset_ >= next.end
+                   : segments != segments_) {
+    CloseFeed();
+  }
   return OkStatus();
 }
 
@@ -64,6 +98,10 @@ Status PartitionFeed::CloseAfterError(const Status& error) {
 }
 
 void PartitionFeed::CloseFeed() {
+  preparation_task_.Cancel();
+  dead_letter_task_.Cancel();
+  unwritten_letters_.clear();
+  monitor_.Reset();
   segments_.clear();
   next_row_.reset();
   open_batch_ = {};
@@ -78,6 +116,10 @@ void PartitionFeed::StopAt(int64_t offset, const Status& cause) {
   if (is_stopped() && stop_offset_ < offset) return;
   stop_offset_ = offset;
   stop_cause_ = cause;
+  // Each prefetched message would keep a whole fetch response, with other partitions' messages.
+  end_offset_ = GetEndOffset();
+  cursor_.reset();
+  monitor_.Reset();
 }
 
 StatusOr<std::optional<int64_t>> PartitionFeed::PeekRowTime() {
@@ -94,33 +136,31 @@ StatusOr<std::optional<int64_t>> PartitionFeed::PeekRowTime() {
 
 Status PartitionFeed::ReadNextRow() {
   for (size_t count = 0; count < kMaxMessagesPerPeek; ++count) {
-    if (next_row_ || segments_.empty() || is_stopped() || !unsent_batches_.empty()) break;
+    if (next_row_ || NeedsPreparation() || is_stopped() || !unsent_batches_.empty()) break;
     const Segment segment = segments_.front();
-    if (segment.is_skipped) {
-      read_mark_ = FetchReadMark(context_.brokers, partition_, segment.offsets.end);
-      open_batch_.skipped_offset_count += segment.offsets.end - segment.offsets.begin;
-      FinishBatchAt(segment.offsets.end);
-      break;
-    }
     if (context_.options.stops_at_end && open_batch_end_ >= end_offset_) break;
     if (!cursor_) {
       ASSIGN_OR_RETURN(auto cursor,
                        PartitionCursor::Open(client_, partition_, segment.offsets.begin));
       cursor_.emplace(std::move(cursor), context_.parsers);
+      is_cursor_checked_ = false;
     }
-    ASSIGN_OR_RETURN(std::optional<ParsedMessage> parsed, cursor_->ReadMessage());
-    open_batch_end_ = parsed ? parsed->message.offset() : cursor_->position();
-    starved_time_ = parsed ? kDistantFuture : std::min(starved_time_, BootClock::now());
+    ASSIGN_OR_RETURN(const bool has_message, cursor_->PollMessage());
+    if (has_message) {
+      monitor_.Reset();
+      if (!is_cursor_checked_) break;
+    } else {
+      monitor_.RecordEmptyRead(cursor_->position(), BootClock::now());
+    }
+    open_batch_end_ = cursor_->position();
     if (open_batch_end_ >= segment.offsets.end) {
       FinishBatchAt(segment.offsets.end);
       break;
     }
-    if (!parsed) break;
-    if (!is_identified_) {
-      ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));
-    }
-    read_mark_ = ReadMark::Create(&parsed->message);
-    AddMessage(std::move(parsed->message), std::move(parsed->transaction));
+    if (!has_message) break;
+    ParsedMessage parsed = cursor_->TakeMessage();
+    read_mark_ = ReadMark::Create(&parsed.message);
+    AddMessage(std::move(parsed.message), std::move(parsed.transaction));
   }
   return OkStatus();
 }
@@ -154,7 +194,7 @@ void PartitionFeed::AddMessage(KafkaMessage message, StatusOr<Transaction> trans
 
 void PartitionFeed::AddMalformedMessage(DeadLetter letter) {
   if (context_.dead_letters == nullptr) {
-    StopAt(letter.message.offset(), MakeMalformedError(letter));
+    StopAt(letter.message.offset(), context_.MakeMalformedError(letter));
     return;
   }
   open_batch_bytes_ += letter.message.value().size();
@@ -206,30 +246,44 @@ void PartitionFeed::FinishBatchAt(int64_t end_offset) {
   open_batch_bytes_ = 0;
   if (end_offset < segment.offsets.end) return;
   cursor_.reset();
-  read_mark_ = {};
+  monitor_.Reset();
   segments_.pop_front();
   open_batch_end_ = segments_.front().offsets.begin;
+  // A batch without messages may be applied first, so it keeps the mark of its predecessor.
+  if (open_batch_end_ != end_offset) read_mark_ = {};
 }
 
 bool PartitionFeed::IsAwaitingFetch(TimePoint now) const {
-  return cursor_ && !next_row_ && !is_stopped() && unsent_batches_.empty() &&
-         starved_time_ != kDistantFuture && now < starved_time_ + kMaxFetchWait &&
-         !cursor_->is_at_end() && GetEndOffset() - cursor_->position() >= kMinAwaitedLag;
+  if (NeedsPreparation()) {
+    return transient_error_.ok() && now - kMaxPreparationWait < preparation_time_;
+  }
+  return cursor_ && !next_row_ && unsent_batches_.empty() &&
+         now - kMaxFetchWait < monitor_.starved_time() &&
+         monitor_.starved_time() != kDistantFuture && !cursor_->is_at_end() &&
+         GetEndOffset() - cursor_->position() >= kMinAwaitedLag;
+}
+
+void PartitionFeed::WriteDeadLetters() {
+  if (unwritten_letters_.empty()) return;
+  const std::optional<Status> result = dead_letter_task_.Run(
+      [this] { return context_.dead_letters->WriteLetters(unwritten_letters_); },
+      transient_error_.ok() ? kMaxDeadLetterWait : 0s);
+  if (!result) return;
+  if (result->ok()) {
+    context_.NoteDeadLetters(std::exchange(unwritten_letters_, {}));
+    return;
+  }
+  transient_error_ = *result;
+  retry_time_ = BootClock::now() + kRetryDelay;
 }
 
 std::optional<StreamBatch> PartitionFeed::TakeUnsentBatch(TimePoint now) {
   if (!HasUnsentBatch(now)) return std::nullopt;
+  unwritten_letters_ = std::exchange(unsent_batches_.front().dead_letters, {});
+  WriteDeadLetters();
+  if (!unwritten_letters_.empty()) return std::nullopt;
   StreamBatch batch = std::move(unsent_batches_.front());
   unsent_batches_.pop_front();
-  if (!batch.dead_letters.empty()) {
-    if (const Status status = context_.dead_letters->WriteLetters(batch.dead_letters);
-        !status.ok()) {
-      DelayBatch(std::move(batch), status);
-      return std::nullopt;
-    }
-    context_.NoteDeadLetters(batch.dead_letters);
-    batch.dead_letters.clear();
-  }
   ++in_flight_count_;
   return batch;
 }
@@ -286,7 +340,7 @@ Status PartitionFeed::HandleRefusal(StreamBatch batch, const Status& refusal) {
   DeadLetter letter{std::move(batch.rows.front().message),
                     std::string(GetMessage(context_.parsers.parser().RemoveValues(refusal)))};
   if (context_.dead_letters == nullptr) {
-    StopAt(letter.message.offset(), MakeMalformedError(letter));
+    StopAt(letter.message.offset(), context_.MakeMalformedError(letter));
     return OkStatus();
   }
   batch.rows.clear();
@@ -316,7 +370,8 @@ bool PartitionFeed::IsFinished() const {
 }
 
 int64_t PartitionFeed::GetEndOffset() const {
-  return std::max({end_offset_, applied_end_offset_, cursor_ ? cursor_->GetEndOffset() : 0});
+  return std::max({end_offset_, applied_end_offset_, monitor_.end_offset(),
+                   cursor_ ? cursor_->GetEndOffset() : 0});
 }
 
 }  // namespace neurocut::tools::ingest

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "tools/ingest/fetch_monitor.h"
 #include "tools/ingest/label_join.h"
 #include "tools/ingest/partition_plan.h"
 #include "tools/ingest/stream_batch.h"
@@ -13,15 +14,15 @@
 namespace neurocut::tools::ingest {
 
 // A feed trusts only the cluster's record. After a conflict or a failed fetch it closes, and opens
-// again with a new plan. A returned error ends the process; others are in status(). Not
-// thread-safe.
+// again with a new plan. A returned error ends the process; others are in status(). Its
+// broker requests run in background tasks, so they delay no other feed. Not thread-safe.
 class PartitionFeed {
  public:
   // The first three arguments must outlive this object. `join` may be null.
   PartitionFeed(IngestContext& context, KafkaClient& client, LabelJoin* join, int32_t index)
       : context_(context), client_(client), join_(join), partition_{context.options.topic, index} {}
 
-  // Opens a closed feed, and checks an idle one for rollbacks. Call it before each step.
+  // Continues the broker requests, and checks an idle feed for rollbacks. Call it before each step.
   Status UpdatePlan(TimePoint now);
   TimePoint retry_time() const { return retry_time_; }
 
@@ -37,7 +38,7 @@ class PartitionFeed {
   // Discards what has been read but not sent. The feed then opens again.
   void CloseFeed();
   bool HasUnsentBatch(TimePoint now) const {
-    return !unsent_batches_.empty() && now >= retry_time_;
+    return !unsent_batches_.empty() && unwritten_letters_.empty() && now >= retry_time_;
   }
   // Each returned batch must be passed to HandleOutcome.
   std::optional<StreamBatch> TakeUnsentBatch(TimePoint now);
@@ -45,7 +46,10 @@ class PartitionFeed {
 
   const TopicPartition& partition() const { return partition_; }
   // A transient error, or the cause of a stop.
-  const Status& status() const { return stop_cause_.ok() ? transient_error_ : stop_cause_; }
+  const Status& status() const {
+    if (is_stopped()) return stop_cause_;
+    return transient_error_.ok() ? monitor_.status() : transient_error_;
+  }
   bool is_stopped() const { return !stop_cause_.ok(); }
   bool IsHeldByLabels() const;
   // Whether it has no batch left, and is stopped, held by the labels or at its end.
@@ -55,6 +59,10 @@ class PartitionFeed {
   int64_t GetEndOffset() const;
 
  private:
+  // Whether no message can be read before PrepareReading has succeeded.
+  bool NeedsPreparation() const;
+  // Opens the feed, claims skipped offsets, or checks a new cursor's log against the read mark.
+  Status PrepareReading();
   Status OpenFeed();
   Status CheckIdlePlan();
   // Closes the feed after a transient error, and returns any other.
@@ -65,6 +73,8 @@ class PartitionFeed {
   void AddMessage(KafkaMessage message, StatusOr<Transaction> transaction);
   void AddMalformedMessage(DeadLetter letter);
   void FinishBatchAt(int64_t end_offset);
+  // Starts or continues the write of unwritten_letters_, and clears them once it has succeeded.
+  void WriteDeadLetters();
   Status HandleConflict(const StreamBatch& batch);
   Status HandleRefusal(StreamBatch batch, const Status& refusal);
   void DelayBatch(StreamBatch batch, const Status& error);
@@ -78,23 +88,30 @@ class PartitionFeed {
   std::deque<Segment> segments_;
   uint64_t no_rollback_after_ = 0;
   std::optional<TransactionCursor> cursor_;  // In the first segment.
-  ReadMark read_mark_;                       // Likewise.
+  bool is_cursor_checked_ = false;
+  ReadMark read_mark_;  // Of the offsets that precede open_batch_end_ without a hole.
   bool is_identified_ = false;
   StreamBatch open_batch_;  // Starts with the first segment.
   size_t open_batch_bytes_ = 0;
   int64_t open_batch_end_ = 0;  // Each offset below it is in a batch, or has no message.
   std::optional<StreamRow> next_row_;
   std::deque<StreamBatch> unsent_batches_;
+  std::vector<DeadLetter> unwritten_letters_;  // No batch is sent while there are any.
   size_t in_flight_count_ = 0;
 
   Status transient_error_;
   Status stop_cause_;
   int64_t stop_offset_ = 0;
   TimePoint retry_time_ = kDistantPast;
-  TimePoint plan_time_ = kDistantPast;       // When the cluster last confirmed the plan.
-  TimePoint starved_time_ = kDistantFuture;  // Since when the cursor has had no message.
+  TimePoint plan_time_ = kDistantPast;           // When the cluster last confirmed the plan.
+  TimePoint preparation_time_ = kDistantFuture;  // Since when NeedsPreparation has held.
   int64_t applied_end_offset_ = 0;
-  int64_t end_offset_ = 0;  // When the feed opened.
+  int64_t end_offset_ = 0;  // When the feed opened or stopped.
+
+  // These are last, because their actions use the other members.
+  FetchMonitor monitor_{context_.brokers, partition_};
+  BackgroundTask preparation_task_;
+  BackgroundTask dead_letter_task_;
 };
 
 }  // namespace neurocut::tools::ingest

@@ -3,12 +3,15 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
+
+#include "base/bytes.h"
 
 namespace neurocut::tools::ingest {
 namespace {
 
 Status CheckReplayIsExact(const std::deque<Segment>& segments, const PartitionPlan& plan,
-                          const TopicPartition& partition) {
+                          const TopicPartition& partition, const IngestOptions& options) {
   for (const Segment& segment : segments) {
     if (segment.generation == 0 || segment.is_skipped) continue;
     const OffsetRanges uncertain = IntersectRanges({segment.offsets}, plan.uncertain_offsets);
@@ -16,25 +19,54 @@ Status CheckReplayIsExact(const std::deque<Segment>& segments, const PartitionPl
     return MakeError(StatusCode::kDataLoss,
                      "the cluster cannot tell whether a rollback has undone the offsets {0}, so a "
                      "replay could learn them twice; give --skip-offsets {0}",
-                     FormatOffsets(partition.topic, partition.index, uncertain.front()));
+                     options.FormatSkipOption(partition, uncertain.front()));
   }
   return OkStatus();
 }
 
 Status CheckRetained(const std::deque<Segment>& segments, int64_t first_retained_offset,
-                     const TopicPartition& partition) {
+                     const TopicPartition& partition, const IngestOptions& options) {
   std::string arguments;
   for (const Segment& segment : segments) {
     const OffsetRange deleted{segment.offsets.begin,
                               std::min(segment.offsets.end, first_retained_offset)};
     if (segment.is_skipped || deleted.begin >= deleted.end) continue;
-    arguments += " --skip-offsets " + FormatOffsets(partition.topic, partition.index, deleted);
+    arguments += " --skip-offsets " + options.FormatSkipOption(partition, deleted);
   }
   if (arguments.empty()) return OkStatus();
   return MakeError(StatusCode::kDataLoss,
                    "retention has deleted messages of {} that the model lacks; the partition now "
                    "begins at offset {}. To continue without them, give{}",
                    partition.ToString(), first_retained_offset, arguments);
+}
+
+// Any client with the train right can claim a producer's sequences, but it stores no read mark.
+Status CheckClaimsWereRead(IngestContext& context, const TopicPartition& partition,
+                           const PartitionPlan& plan, OffsetRange retained) {
+  // The query follows that of the plan, so the mark covers all batches that the plan reflects.
+  ASSIGN_OR_RETURN(const auto producers,
+                   FetchProducers(context.cluster,
+                                  std::array{context.record.GetProducerId(partition.index, 0)}));
+  const std::string& metadata = producers.front().metadata;
+  OffsetRanges explained = context.options.GetSkippedOffsets(partition);
+  if (metadata.size() >= sizeof(ReadMark)) {
+    explained.push_back({0, ByteReader(metadata).ReadValue<ReadMark>().GetEndOffset()});
+  }
+  for (const Segment& segment : plan.segments) explained.push_back(segment.offsets);
+  // Transaction markers and compacted offsets are claimed without a mark.
+  for (const OffsetRange range : SubtractRanges({retained}, explained)) {
+    ASSIGN_OR_RETURN(const auto messages, context.brokers.FetchMessages(partition, range.begin, 1));
+    if (messages.empty() || messages.front().offset() >= range.end) continue;
+    return MakeError(
+        StatusCode::kDataLoss,
+        "the cluster records the offsets {0} as applied, but ingest has not read "
+        "them: another client may use the producer {1}. To continue without them, give "
+        "--skip-offsets {0}. To learn them, give another --stream-name, and a "
+        "--start-time after the learned rows",
+        context.options.FormatSkipOption(partition, range),
+        context.record.GetProducerId(partition.index, 0));
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -70,15 +102,16 @@ StatusOr<CheckedPlan> FetchCheckedPlan(IngestContext& context, int32_t partition
     return context.record.MakeRecreatedError(
         partition, fmt::format("ends before offset {}, which was learned", next_offset - 1));
   }
+  RETURN_IF_ERROR(CheckClaimsWereRead(context, partition, plan, after));
   CheckedPlan checked{MarkSkippedSegments(plan, partition_index, options), plan.version, after};
   if (plan.HasUndoneOffsets()) {
     const std::optional<RollbackDecision>& decision = options.rollback_decision;
     if (!decision || decision->version > plan.version) return MakeRollbackError(context);
     // The cluster thus refuses to apply the decision to a later rollback.
     checked.no_rollback_after = decision->version;
-    RETURN_IF_ERROR(CheckReplayIsExact(checked.segments, plan, partition));
+    RETURN_IF_ERROR(CheckReplayIsExact(checked.segments, plan, partition, options));
   }
-  RETURN_IF_ERROR(CheckRetained(checked.segments, before.begin, partition));
+  RETURN_IF_ERROR(CheckRetained(checked.segments, before.begin, partition, options));
   return checked;
 }
 
@@ -91,7 +124,8 @@ Status MakeRollbackError(IngestContext& context) {
     ASSIGN_OR_RETURN(const PartitionPlan plan, context.record.FetchPlan(index));
     version = std::min(version, plan.version);
     for (const Segment& segment : plan.segments) {
-      if (segment.generation > 0) ranges.push_back(FormatOffsets(topic, index, segment.offsets));
+      if (segment.generation > 0)
+        ranges.push_back(context.options.FormatSkipOption({topic, index}, segment.offsets));
     }
   }
   if (ranges.empty()) return absl::UnavailableError("the undone offsets have changed");

@@ -18,8 +18,9 @@ struct CheckedPlan {
   OffsetRange retained_offsets;
 };
 
-// Fails for good after a rollback without a decision, for deleted offsets that are not skipped, and
-// for a partition that ends before the applied offsets.
+// Fails for good after a rollback without a decision, for deleted offsets that are not skipped, for
+// a partition that ends before the applied offsets, and for offsets that another client has
+// claimed.
 StatusOr<CheckedPlan> FetchCheckedPlan(IngestContext& context, int32_t partition_index);
 
 // Returns the error that names the undone offsets of all partitions, and the operator's choices.

@@ -15,7 +15,9 @@ struct MessageFingerprint {
   static MessageFingerprint Compute(const KafkaMessage& message);
   bool operator==(const MessageFingerprint&) const = default;
 
-  int64_t offset = -1;  // Negative if it describes no message.
+  // Negative if it describes no message. In a ReadMark, a value below -1 is the complement of the
+  // end of the skipped offsets.
+  int64_t offset = -1;
   int64_t timestamp_ms = 0;
   uint64_t key_hash = 0;
 };
@@ -26,6 +28,8 @@ struct ReadMark {
   // `message` may be null. Every message that the mark covers must exist by now.
   static ReadMark Create(const KafkaMessage* message);
   bool empty() const { return read_time_ms == 0; }
+  // The end of the offsets that were read or skipped, or kUnboundedOffset if it is not recorded.
+  int64_t GetEndOffset() const;
 
   MessageFingerprint fingerprint;
   uint64_t value_hash = 0;
@@ -33,7 +37,8 @@ struct ReadMark {
 };
 
 // Returns a mark for the offsets below `end_offset`, which were skipped without a read.
-ReadMark FetchReadMark(BrokerQueries& brokers, const TopicPartition& partition, int64_t end_offset);
+StatusOr<ReadMark> FetchReadMark(BrokerQueries& brokers, const TopicPartition& partition,
+                                 int64_t end_offset);
 
 // Describes what shows that the offsets below `end_offset` are not those that `mark` covers.
 // Returns nullopt if nothing does.

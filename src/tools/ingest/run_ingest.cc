@@ -39,7 +39,8 @@ StatusOr<std::string> ConsumeTopics(IngestContext& context, FieldWatcher& fields
     const std::string name = options.group.empty()
                                  ? fmt::format("neurocut-{}-{}", options.stream_name, cluster_id)
                                  : options.group;
-    ASSIGN_OR_RETURN(group, ConsumerGroup::Join(options, name));
+    ASSIGN_OR_RETURN(const int32_t count, context.brokers.FetchPartitionCount(options.topic));
+    ASSIGN_OR_RETURN(group, ConsumerGroup::Join(options, name, count));
     options.on_note("Joining the consumer group " + name);
   }
   BlockingClient batch_client(endpoints);
@@ -67,7 +68,7 @@ StatusOr<std::string> RunIngest(const IngestOptions& options,
   }
   StreamRecord record(options, query_client, brokers);
   ParserPool parsers(options, *model.features);
-  IngestContext context{options, brokers, record, parsers, dead_letters.get()};
+  IngestContext context{options, brokers, query_client, record, parsers, dead_letters.get()};
   RETURN_IF_ERROR(CheckTopics(context));
   // The cluster id names the group and the label table. A starting gateway has none to send.
   RETURN_IF_ERROR(start_client.Get("/v1/producers/" + record.GetProducerId(0, 0)).status());

@@ -12,6 +12,27 @@ namespace {
 constexpr int64_t kSampleSize = 500;
 constexpr size_t kMinMalformedCount = 10;
 
+// Such an option is left from an earlier incident, or lacks the stream's name.
+Status CheckForeignSkippedOffsets(IngestContext& context) {
+  const IngestOptions& options = context.options;
+  for (const auto& [partition, range] : options.foreign_skipped_offsets) {
+    if (partition.topic == options.topic) {
+      ASSIGN_OR_RETURN(const PartitionPlan plan, context.record.FetchPlan(partition.index));
+      const auto overlaps_range = [&](const Segment& segment) {
+        return segment.offsets.begin < range.end && range.begin < segment.offsets.end;
+      };
+      if (std::ranges::none_of(plan.segments, overlaps_range)) continue;
+    }
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--skip-offsets names {} for another stream than {}, or for an earlier labels "
+                     "topic. Remove it if it is left from an earlier incident. To skip these "
+                     "offsets here too, give --skip-offsets {}",
+                     FormatOffsets(partition.topic, partition.index, range), options.stream_name,
+                     options.FormatSkipOption(partition, range));
+  }
+  return OkStatus();
+}
+
 Status CheckSkippedOffsets(IngestContext& context) {
   for (const auto& [partition, range] : context.options.skipped_offsets) {
     ASSIGN_OR_RETURN(const int32_t count, context.brokers.FetchPartitionCount(partition.topic));
@@ -21,7 +42,7 @@ Status CheckSkippedOffsets(IngestContext& context) {
     if (range.end <= retained->end) continue;
     return MakeError(StatusCode::kInvalidArgument,
                      "--skip-offsets {} includes offsets that do not exist yet",
-                     FormatOffsets(partition.topic, partition.index, range));
+                     context.options.FormatSkipOption(partition, range));
   }
   return OkStatus();
 }
@@ -62,43 +83,56 @@ StatusOr<bool> ParseSampledMessage(IngestContext& context, const KafkaMessage& m
   return event.id.has_value();
 }
 
+struct Sample {
+  bool has_valid_message = false;
+  size_t malformed_count = 0;
+  Status first_error;
+};
+
+// Reads the oldest messages, and then the newest unless one is valid.
+Status SamplePartition(IngestContext& context, const TopicPartition& partition, Sample& sample) {
+  ASSIGN_OR_RETURN(const OffsetRange retained, context.brokers.FetchRetainedOffsets(partition));
+  for (int64_t offset = retained.begin; offset < retained.end && !sample.has_valid_message;
+       offset = std::max(offset + kSampleSize, retained.end - kSampleSize)) {
+    ASSIGN_OR_RETURN(const auto messages,
+                     context.brokers.FetchMessages(partition, offset, kSampleSize));
+    for (const KafkaMessage& message : messages) {
+      const StatusOr<bool> is_valid = ParseSampledMessage(context, message);
+      sample.has_valid_message |= is_valid.value_or(false);
+      sample.malformed_count += is_valid.ok() ? 0 : 1;
+      sample.first_error.Update(is_valid.status());
+    }
+  }
+  return OkStatus();
+}
+
 // A misspelled option must not move a whole topic to the dead-letter topic.
 Status CheckSample(IngestContext& context, const std::string& topic) {
   ASSIGN_OR_RETURN(const int32_t partition_count, context.brokers.FetchPartitionCount(topic));
-  size_t malformed_count = 0;
-  Status first_error;
+  Sample sample;
+  Status fetch_error;  // It matters only if no other partition has a valid message.
   for (TopicPartition partition{topic}; partition.index < partition_count; ++partition.index) {
-    ASSIGN_OR_RETURN(const OffsetRange retained, context.brokers.FetchRetainedOffsets(partition));
-    // The oldest messages, and then the newest.
-    for (int64_t offset = retained.begin; offset < retained.end;
-         offset = std::max(offset + kSampleSize, retained.end - kSampleSize)) {
-      ASSIGN_OR_RETURN(const auto messages,
-                       context.brokers.FetchMessages(partition, offset, kSampleSize));
-      bool has_valid_message = false;
-      for (const KafkaMessage& message : messages) {
-        const StatusOr<bool> is_valid = ParseSampledMessage(context, message);
-        has_valid_message |= is_valid.value_or(false);
-        malformed_count += is_valid.ok() ? 0 : 1;
-        first_error.Update(is_valid.status());
-      }
-      if (!has_valid_message) continue;
-      const std::vector<std::string> fields = context.parsers.parser().ListMissingFields();
-      if (topic == context.options.topic && !fields.empty()) {
-        context.options.on_note(fmt::format("Warning: no sampled message has the model's fields {}",
-                                            fmt::join(fields, ", ")));
-      }
-      return OkStatus();
+    fetch_error.Update(SamplePartition(context, partition, sample));
+    if (!fetch_error.ok() && context.options.is_stop_requested()) break;
+    if (!sample.has_valid_message) continue;
+    const std::vector<std::string> fields = context.parsers.parser().ListMissingFields();
+    if (topic == context.options.topic && !fields.empty()) {
+      context.options.on_note(fmt::format("Warning: no sampled message has the model's fields {}",
+                                          fmt::join(fields, ", ")));
     }
+    return OkStatus();
   }
-  if (malformed_count < kMinMalformedCount) return OkStatus();
+  RETURN_IF_ERROR(fetch_error);
+  if (sample.malformed_count < kMinMalformedCount) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,
                    "all {} sampled messages of the topic {} are malformed; the first: {}. Correct "
                    "the options, or name those messages with --skip-offsets",
-                   malformed_count, topic, GetMessage(first_error));
+                   sample.malformed_count, topic, GetMessage(sample.first_error));
 }
 
 Status CheckContents(IngestContext& context) {
   const IngestOptions& options = context.options;
+  RETURN_IF_ERROR(CheckForeignSkippedOffsets(context));
   RETURN_IF_ERROR(CheckSample(context, options.topic));
   if (options.has_label_join()) {
     RETURN_IF_ERROR(CheckSample(context, options.labels_topic));

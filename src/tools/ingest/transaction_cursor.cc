@@ -37,19 +37,19 @@ void ParserPool::ParseMessages(std::span<ParsedMessage> messages) {
   });
 }
 
-StatusOr<std::optional<ParsedMessage>> TransactionCursor::ReadMessage() {
-  if (next_index_ == chunk_.size()) {
-    chunk_.clear();
-    next_index_ = 0;
-    while (chunk_.size() < kMaxMessagesPerChunk) {
-      ASSIGN_OR_RETURN(std::optional<KafkaMessage> message, cursor_->ReadMessage());
-      if (!message) break;
-      chunk_.push_back({*std::move(message), Transaction()});
-    }
-    if (chunk_.empty()) return std::nullopt;
-    parsers_.ParseMessages(chunk_);
+StatusOr<bool> TransactionCursor::PollMessage() {
+  if (has_message()) return true;
+  chunk_.clear();
+  next_index_ = 0;
+  while (error_.ok() && chunk_.size() < kMaxMessagesPerChunk) {
+    StatusOr<std::optional<KafkaMessage>> message = cursor_->ReadMessage();
+    error_ = message.status();
+    if (!message.ok() || !message->has_value()) break;
+    chunk_.push_back({**std::move(message), Transaction()});
   }
-  return std::move(chunk_[next_index_++]);
+  if (chunk_.empty()) return error_.ok() ? StatusOr<bool>(false) : error_;
+  parsers_.ParseMessages(chunk_);
+  return true;
 }
 
 }  // namespace neurocut::tools::ingest

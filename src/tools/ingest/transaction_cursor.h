@@ -43,11 +43,15 @@ class TransactionCursor {
   TransactionCursor(std::unique_ptr<PartitionCursor> cursor, ParserPool& parsers)
       : cursor_(std::move(cursor)), parsers_(parsers) {}
 
-  StatusOr<std::optional<ParsedMessage>> ReadMessage();
+  // Whether a message has arrived. It fails only after the messages before the error were taken.
+  StatusOr<bool> PollMessage();
+  bool has_message() const { return next_index_ < chunk_.size(); }
+  // Requires has_message().
+  ParsedMessage TakeMessage() { return std::move(chunk_[next_index_++]); }
   int64_t position() const {
-    return next_index_ < chunk_.size() ? chunk_[next_index_].message.offset() : cursor_->position();
+    return has_message() ? chunk_[next_index_].message.offset() : cursor_->position();
   }
-  bool is_at_end() const { return next_index_ == chunk_.size() && cursor_->is_at_end(); }
+  bool is_at_end() const { return !has_message() && cursor_->is_at_end(); }
   int64_t GetEndOffset() const { return cursor_->GetEndOffset(); }
 
  private:
@@ -55,6 +59,7 @@ class TransactionCursor {
   ParserPool& parsers_;
   std::vector<ParsedMessage> chunk_;
   size_t next_index_ = 0;
+  Status error_;  // It follows chunk_.
 };
 
 }  // namespace neurocut::tools::ingest

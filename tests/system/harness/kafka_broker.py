@@ -249,6 +249,8 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
         request.read_values("hi")
 
         def encode_result(name, partition, data):
+            if partition is None:
+                return struct.pack(">hqq", UNKNOWN_TOPIC_OR_PARTITION, -1, -1)
             if len(data) > self.settings[name]["max.message.bytes"]:
                 return struct.pack(">hqq", MESSAGE_TOO_LARGE, -1, -1)
             base_offset = partition.end_offset
