@@ -169,6 +169,7 @@ void Link::Open(const wire::Handshake& handshake) {
   peer_incarnation_ = handshake.incarnation();
   peer_sequence_ = handshake.sequence();
   peer_replacement_count_ = GetReplacementCount(handshake, peer_);
+  if (!handshake.host().empty()) context_.options.topology.SetHost(peer_, handshake.host());
   peer_cluster_versions_ = GetClusterVersions(handshake);
   backoff_ = kMinBackoff;
   is_warm_ = false;

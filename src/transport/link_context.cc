@@ -63,6 +63,7 @@ void LinkContext::AppendHandshake(Stream& stream, NodeId receiver, const Status&
   handshake.mutable_replacement_counts()->Assign(options.replacement_counts.begin(),
                                                  options.replacement_counts.end());
   handshake.set_replacement_counts(static_cast<int>(options.self.value()), own_replacement_count);
+  if (own_replacement_count != 0) handshake.set_host(options.topology.GetMember(options.self).host);
   if (options.topology.configuration_number != 0) {
     handshake.set_configuration(runtime::ListChanges(options.topology).SerializeAsString());
   }

@@ -47,6 +47,9 @@ void LinkTable::KeepConnected(std::span<const NodeId> peers) {
 void LinkTable::UpdateAddresses(std::vector<Address> addresses) {
   for (size_t index = 0; index < std::min(addresses.size(), links_.size()); ++index) {
     std::swap(addresses[index], context_.options.addresses[index]);
+    const std::string& host = context_.options.addresses[index].host;
+    // An unchanged address may be older than the host in the peer's handshake.
+    if (host != addresses[index].host) context_.options.topology.SetHost(NodeId(index), host);
     if (addresses[index] != context_.options.addresses[index] && links_[index] &&
         links_[index]->IsDialledTo(addresses[index])) {
       links_[index]->Fail(OkStatus());
