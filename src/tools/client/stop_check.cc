@@ -10,14 +10,18 @@ namespace {
 // Nodes that can do each other's work.
 struct Group {
   std::string role;
-  size_t node_count = 0;
+  size_t node_count = 0;       // Active.
   size_t remaining_count = 0;  // Healthy and active, and not to be stopped.
-  size_t stopped_count = 0;    // Running, and to be stopped.
+  size_t stopped_count = 0;    // Active and running, and to be stopped.
+  // Whether a running node that is not active is to be stopped. It answers when the active ones
+  // fail, and keeps its checkpoint copies until they have theirs.
+  bool stops_standby = false;
 };
 
 size_t GetRequiredCount(const Group& group) {
   if (group.role == "controller") return group.node_count / 2 + 1;
-  return group.role == "server" ? std::clamp<size_t>(group.node_count - 1, 1, 2) : 1;
+  const size_t other_count = group.stops_standby ? group.node_count : group.node_count - 1;
+  return group.role == "server" ? std::clamp<size_t>(other_count, 1, 2) : 1;
 }
 
 }  // namespace
@@ -32,13 +36,17 @@ Status CheckNodesMayStop(const nlohmann::json& status, std::span<const std::stri
   for (const nlohmann::json& node : status.at("nodes")) {
     const std::string role = node.at("role");
     const bool is_stopped = std::erase(unknown_names, node.at("name").get<std::string>()) != 0;
-    if (role != "controller" && node.value("state", "active") != "active") continue;
     Group& group = groups[role == "server" ? "servers of partition " + node.at("partition").dump()
                                            : role + "s"];
     group.role = role;
+    const bool is_running = node.at("health") != "down";
+    if (role != "controller" && node.value("state", "active") != "active") {
+      group.stops_standby |= is_stopped && is_running;
+      continue;
+    }
     ++group.node_count;
     group.remaining_count += !is_stopped && node.at("health") == "healthy";
-    group.stopped_count += is_stopped && node.at("health") != "down";
+    group.stopped_count += is_stopped && is_running;
   }
   if (!unknown_names.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "the cluster has no node {:?}",
@@ -51,7 +59,9 @@ Status CheckNodesMayStop(const nlohmann::json& status, std::span<const std::stri
           "{} {} would stop, and may hold both copies of a checkpoint; expected at most 1",
           group.stopped_count, description);
     }
-    if (group.stopped_count == 0 || group.remaining_count >= GetRequiredCount(group)) continue;
+    if ((group.stopped_count == 0 && !group.stops_standby) ||
+        group.remaining_count >= GetRequiredCount(group))
+      continue;
     return MakeError(StatusCode::kFailedPrecondition,
                      "{} of the {} {} would remain healthy; expected at least {}",
                      group.remaining_count, group.node_count, description, GetRequiredCount(group));

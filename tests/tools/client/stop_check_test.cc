@@ -65,6 +65,19 @@ TEST_F(StopCheckTest, DrainingNodeReplacesNoOther) {
   EXPECT_NE(GetRefusal({"g1"}), "");
 }
 
+TEST_F(StopCheckTest, StandbyMayStopOnlyWhileItsGroupDoesNotNeedIt) {
+  for (const char* state : {"joining", "draining", "leaving", "moving"}) {
+    GetNode("a2")["state"] = GetNode("g1")["state"] = state;
+    EXPECT_EQ(GetRefusal({"a2", "g1"}), "");
+    EXPECT_THAT(GetRefusal({"a0", "a2"}), HasSubstr("1 of the 2 servers of partition 0"));
+  }
+  GetNode("a0")["health"] = GetNode("g0")["health"] = "down";
+  EXPECT_THAT(GetRefusal({"a2"}), HasSubstr("1 of the 2 servers of partition 0"));
+  EXPECT_THAT(GetRefusal({"g1"}), HasSubstr("0 of the 1 gateways"));
+  GetNode("a2")["health"] = "down";
+  EXPECT_EQ(GetRefusal({"a2"}), "");
+}
+
 TEST_F(StopCheckTest, NothingMayStopUnlessTheClusterRuns) {
   status_["phase"] = "replaying";
   EXPECT_THAT(GetRefusal({"g0"}), HasSubstr("replaying"));
