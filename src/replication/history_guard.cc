@@ -29,6 +29,7 @@ HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::Consensus
       origins_(environment.topology().controller_count, wire::UNKNOWN_ORIGIN) {
   origins_[environment.topology().GetControllerIndex(environment.self())] =
       options_.directory_origin;
+  first_start_errors_[environment.self()] = options_.first_start_error;
   const auto lost_commit = ReadLostCommit(directory);
   if (!lost_commit.ok()) environment_.Halt(lost_commit.status());
   lost_commit_ = lost_commit.value_or(std::nullopt);
@@ -80,6 +81,7 @@ bool HistoryGuard::CheckGateway(NodeId gateway, const wire::RecordId& seen_recor
 bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& heartbeat) {
   check_times_[controller] = environment_.GetTime();
   origins_[environment_.topology().GetControllerIndex(controller)] = heartbeat.directory_origin();
+  first_start_errors_[controller] = heartbeat.first_start_error();
   acceptances_.ObserveReport(controller, heartbeat.accepted_loss(), heartbeat.head().version());
   reported_epoch_ = std::max(reported_epoch_, Epoch(heartbeat.accepted_loss().epoch()));
   const HistoryRelation relation = lineage_.CompareHeartbeat(controller, heartbeat);
@@ -281,13 +283,13 @@ bool HistoryGuard::IsResolved(const Claim& claim) const {
   return PrecedesAcceptedLoss(claim) || (!IsAheadOfLog(claim) && !ContradictsLog(claim));
 }
 
-// Other controllers matter only for a decision between histories, about copied directories, or at
-// the upgrade of a log without lineages.
+// Other controllers matter only for a decision between histories, about copied directories, at
+// a first start, or at the upgrade of a log without lineages.
 bool HistoryGuard::HaveAllNodesReported() const {
   const runtime::Topology& topology = environment_.topology();
   const bool needs_controllers = !options_.accepted_cluster_id.empty() ||
                                  std::ranges::count(origins_, wire::COPIED_DIRECTORY) > 0 ||
-                                 (log_.head() != nullptr && PredatesLineages(*log_.head()));
+                                 log_.head() == nullptr || PredatesLineages(*log_.head());
   for (const NodeId node : topology.ListNodes()) {
     if (node == environment_.self() || IsReporting(node)) continue;
     if (needs_controllers || topology.GetRole(node) != runtime::Role::kController) return false;

@@ -29,6 +29,8 @@ struct HistoryOptions {
   // reports an acceptance that the log lacks.
   std::string kept_cluster_id;
   wire::DirectoryOrigin directory_origin = wire::UNKNOWN_ORIGIN;
+  // Unless it is empty, it is the reason why an empty log is not that of a new cluster.
+  std::string first_start_error;
 };
 
 // Compares one controller's log with the commits that other nodes have seen, to detect commits that
@@ -40,7 +42,8 @@ struct HistoryOptions {
 //
 // Putting back every disk leaves no proof. So a controller that cannot join a confirmed one also
 // stops if most controllers' directories are copies, or if a requested acceptance has no effect, or
-// if nothing shows that its head and a peer's, which both predate lineages, are of one history.
+// if nothing shows that its head and a peer's, which both predate lineages, are of one history, or
+// if the cluster has no commit although some controller forbids a first start.
 class HistoryGuard {
  public:
   // The reference arguments must outlive this object. Blocks while it reads a stored failure.
@@ -129,6 +132,8 @@ class HistoryGuard {
   // Whether the options or the directories' origins forbid the first confirmation among the
   // controllers.
   bool NeedsOperator() const;
+  // A controller that forbids a first start, if this start would be one.
+  std::optional<NodeId> FindFirstStartVeto() const;
   void SetStartRefused(bool is_refused);
   bool CheckRecord(NodeId node, const wire::RecordId& id);
   bool CheckClaim(NodeId node, const Claim& claim);
@@ -179,7 +184,8 @@ class HistoryGuard {
   std::map<NodeId, bool> is_excluded_by_peer_;  // IsLogExcluded, for its last heartbeat.
   // Of each server's and gateway's accepted loss.
   runtime::NodeTable<std::string> reported_cluster_ids_;
-  std::vector<wire::DirectoryOrigin> origins_;  // By controller index.
+  std::vector<wire::DirectoryOrigin> origins_;        // By controller index.
+  std::map<NodeId, std::string> first_start_errors_;  // Of the controllers, with this one.
   bool is_reading_ = false;
   TimePoint last_read_time_ = kDistantPast;
 };

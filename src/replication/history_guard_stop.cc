@@ -27,6 +27,14 @@ std::string HistoryGuard::DescribeStop() const {
         "from their logs to compare. ",
         *incomparable_version_);
   } else if (options_.accepted_cluster_id.empty()) {
+    if (const std::optional<NodeId> controller = FindFirstStartVeto()) {
+      return fmt::format(
+          "the controllers' data directories have no commit, but {} forbids a first start: {}. To "
+          "start from the initial model under a new cluster id instead, pass --accept-lost-commits "
+          "{}; see \"Empty data directories\" in docs/operations.md",
+          environment_.topology().GetName(*controller), first_start_errors_.at(*controller),
+          present_id);
+    }
     return DescribeCopiedDirectories(present_id);
   }
   if (HasConflictingHistory()) {
@@ -131,8 +139,20 @@ void HistoryGuard::RequestAcceptanceIfValid() {
 
 bool HistoryGuard::NeedsOperator() const {
   if (is_confirmed_ || has_confirmed_peer_) return false;
-  if (options_.accepted_cluster_id.empty()) return AreMostDirectoriesCopied(origins_);
+  if (options_.accepted_cluster_id.empty()) {
+    return AreMostDirectoriesCopied(origins_) || FindFirstStartVeto();
+  }
   return !replaced_loss_epoch_ || accepted_loss_.epoch() == *replaced_loss_epoch_;
+}
+
+// Reading the register adds its record to the log, so one empty disk does not get here. After an
+// acceptance, the cluster has another id.
+std::optional<NodeId> HistoryGuard::FindFirstStartVeto() const {
+  if (log_.head() != nullptr || accepted_loss_.epoch() != 0) return std::nullopt;
+  for (const auto& [controller, error] : first_start_errors_) {
+    if (!error.empty()) return controller;
+  }
+  return std::nullopt;
 }
 
 void HistoryGuard::SetStartRefused(bool is_refused) {

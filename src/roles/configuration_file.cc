@@ -19,13 +19,18 @@ constexpr std::string_view kNodeIdFileName = "node-id";
 
 }  // namespace
 
-Status LoadConfiguration(const fs::path& data_directory, cluster::ClusterConfig& config) {
+Status LoadConfiguration(const fs::path& data_directory, std::string_view name,
+                         cluster::ClusterConfig& config) {
   const fs::path path = data_directory / kConfigurationFileName;
   const StatusOr<std::string> content = ReadWholeFile(path);
   if (!content.ok()) return OkStatus();
   const StatusOr<std::string> bytes = consensus::StripChecksum(*content);
   wire::Configuration configuration;
   if (!bytes.ok() || !configuration.ParseFromString(*bytes)) return OkStatus();
+  if (configuration.number() <= config.configuration_number ||
+      !CheckDirectoryOwner(data_directory, config, name).ok()) {
+    return OkStatus();
+  }
   return AddContext(cluster::ApplyConfiguration(configuration, config), path.string());
 }
 

@@ -11,8 +11,9 @@
 namespace neurocut::roles {
 
 // Advances `config` to the stored configuration, if that is newer. A missing or damaged file is
-// ignored, because every handshake repeats the configuration.
-Status LoadConfiguration(const std::filesystem::path& data_directory,
+// ignored, because every handshake repeats the configuration. So is the file in a directory that
+// does not belong to the node `name`.
+Status LoadConfiguration(const std::filesystem::path& data_directory, std::string_view name,
                          cluster::ClusterConfig& config);
 Status StoreConfiguration(const std::filesystem::path& data_directory,
                           const wire::Configuration& configuration);

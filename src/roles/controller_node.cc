@@ -399,6 +399,7 @@ void ControllerNode::SendHeartbeatIfDue(std::span<const runtime::SegmentKey> ope
   heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting() &&
                              !(options_.origin_file && options_.origin_file->is_pending()));
   heartbeat.set_directory_origin(options_.history.directory_origin);
+  if (head == nullptr) heartbeat.set_first_start_error(options_.history.first_start_error);
   heartbeat.set_lacks_retained_log(retained_log_repairer_.is_incomplete());
   heartbeat.set_log_space(log_space_.space());
   heartbeat.set_is_log_large(log_space_.is_log_large());
@@ -441,6 +442,8 @@ TimePoint ControllerNode::Advance() {
   AcceptLossIfRequested();
   if (options_.origin_file && history_.is_confirmed())
     options_.origin_file->WriteIfDue(environment_);
+  if (options_.start_record && log_.head() != nullptr)
+    options_.start_record->WriteIfAbsent(environment_);
   UpdateRole();
   log_.Advance();
   log_space_.Advance(log_.GetRetentionLimit(), log_.memory_bytes());

@@ -15,6 +15,7 @@
 #include "replication/retained_log_repairer.h"
 #include "replication/row_reader.h"
 #include "roles/origin_file.h"
+#include "roles/start_record.h"
 #include "runtime/consensus_register.h"
 #include "runtime/directory.h"
 #include "runtime/environment.h"
@@ -35,7 +36,8 @@ struct ControllerOptions {
   // For the log's index. Near it, the cluster refuses batches as for a full disk.
   uint64_t max_log_memory_bytes = UINT64_MAX;
   replication::HistoryOptions history;
-  OriginFile* origin_file = nullptr;  // Optional. It must outlive the node.
+  OriginFile* origin_file = nullptr;    // Optional. It must outlive the node.
+  StartRecord* start_record = nullptr;  // Likewise.
 };
 
 // The controller role: a copy of the log, a source of version reads, and at times the coordinator.

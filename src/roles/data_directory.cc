@@ -5,9 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "base/notes.h"
 #include "cluster/files.h"
 #include "engine/state_chunk.h"
 #include "model/arithmetic.h"
+#include "roles/copied_data.h"
 
 namespace neurocut::roles {
 namespace {
@@ -33,12 +35,14 @@ std::string FormatIdentity(const cluster::ClusterConfig& config, NodeId self,
   return identity;
 }
 
-Status CompareIdentities(const std::string& stored, const std::string& expected) {
+Status CompareIdentities(const std::string& stored, const std::string& expected,
+                         bool compares_model = true) {
   std::vector<std::string> stored_lines = absl::StrSplit(stored, '\n');
   const std::vector<std::string> expected_lines = absl::StrSplit(expected, '\n');
   stored_lines.resize(expected_lines.size());
   for (size_t index = 0; index < expected_lines.size(); ++index) {
     if (stored_lines[index] == expected_lines[index]) continue;
+    if (!compares_model && expected_lines[index].starts_with("model_fingerprint")) continue;
     return MakeError(StatusCode::kInvalidArgument,
                      "the data directory has '{}', but this node has '{}'", stored_lines[index],
                      expected_lines[index]);
@@ -59,6 +63,8 @@ StatusOr<DirectoryLock> ClaimDataDirectory(const std::filesystem::path& director
     if (const Status status = CompareIdentities(stored, identity); !status.ok()) {
       return AddContext(status, path.string());
     }
+    // The role deals with a failing disk.
+    if (const Status status = SyncIfCopied(directory); !status.ok()) PrintNote(GetMessage(status));
     return lock;
   }
   for (const std::string_view name :
@@ -69,7 +75,19 @@ StatusOr<DirectoryLock> ClaimDataDirectory(const std::filesystem::path& director
                      (directory / name).string(), path.string());
   }
   RETURN_IF_ERROR(cluster::WriteFileAtomically(path, identity));
+  MarkAsSynced(directory);
   return lock;
+}
+
+Status CheckDirectoryOwner(const std::filesystem::path& directory,
+                           const cluster::ClusterConfig& config, std::string_view name) {
+  const std::filesystem::path path = directory / kIdentityFileName;
+  const StatusOr<std::string> stored = ReadWholeFile(path);
+  if (!stored.ok()) return absl::IsNotFound(stored.status()) ? OkStatus() : stored.status();
+  ASSIGN_OR_RETURN(const NodeId node, config.FindNode(name));
+  const std::string expected = FormatIdentity(config, config.FindFirstId(node), 0);
+  const Status status = CompareIdentities(*stored, expected, /*compares_model=*/false);
+  return status.ok() ? status : AddContext(status, path.string());
 }
 
 std::optional<bool> HasModelFingerprint(const std::filesystem::path& directory,

@@ -21,9 +21,15 @@ inline constexpr std::string_view kEtcdDirectoryName = "etcd";
 
 // Locks `directory` for node `self`, and records its identity there on first use. Fails, changing
 // no data, if the directory was used by another format version, cluster, node, layout or model.
+// Makes a copied directory durable.
 StatusOr<DirectoryLock> ClaimDataDirectory(const std::filesystem::path& directory,
                                            const cluster::ClusterConfig& config, NodeId self,
                                            uint64_t model_fingerprint);
+
+// The check of ClaimDataDirectory without the model, and without a lock. Call it before reading,
+// changing or deleting an unclaimed directory. It passes if `directory` has no identity.
+Status CheckDirectoryOwner(const std::filesystem::path& directory,
+                           const cluster::ClusterConfig& config, std::string_view name);
 
 // Whether `directory` has an identity with that fingerprint. A missing identity gives no value.
 std::optional<bool> HasModelFingerprint(const std::filesystem::path& directory,

@@ -21,12 +21,6 @@ namespace fs = std::filesystem;
 
 constexpr Duration kWriteInterval = 10s;
 
-struct FileIdentity {
-  uint64_t birth_time_ns = 0;  // 0 if the file system or the kernel reports none.
-  uint64_t inode = 0;
-  uint64_t generation = 0;  // Of the inode. 0 if the file system reports none.
-};
-
 uint64_t ReadGeneration(const fs::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return 0;
@@ -38,19 +32,6 @@ uint64_t ReadGeneration(const fs::path& path) {
 
 fs::path GetOriginPath(const fs::path& data_directory) {
   return data_directory / kLogDirectoryName / "origin";
-}
-
-StatusOr<FileIdentity> GetFileIdentity(const fs::path& path) {
-  struct statx attributes{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_INO, &attributes) != 0) {
-    return MakeSystemError("examine", path);
-  }
-  FileIdentity identity{.inode = attributes.stx_ino, .generation = ReadGeneration(path)};
-  if ((attributes.stx_mask & STATX_BTIME) != 0) {
-    identity.birth_time_ns =
-        attributes.stx_btime.tv_sec * uint64_t{1'000'000'000} + attributes.stx_btime.tv_nsec;
-  }
-  return identity;
 }
 
 StatusOr<wire::DirectoryOrigin> CompareIdentities(const fs::path& path) {
@@ -75,6 +56,19 @@ StatusOr<wire::DirectoryOrigin> CompareIdentities(const fs::path& path) {
 }
 
 }  // namespace
+
+StatusOr<FileIdentity> GetFileIdentity(const fs::path& path) {
+  struct statx attributes{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_INO, &attributes) != 0) {
+    return MakeSystemError("examine", path);
+  }
+  FileIdentity identity{.inode = attributes.stx_ino, .generation = ReadGeneration(path)};
+  if ((attributes.stx_mask & STATX_BTIME) != 0) {
+    identity.birth_time_ns =
+        attributes.stx_btime.tv_sec * uint64_t{1'000'000'000} + attributes.stx_btime.tv_nsec;
+  }
+  return identity;
+}
 
 wire::DirectoryOrigin OriginFile::ReadOrigin(const fs::path& data_directory) {
   return CompareIdentities(GetOriginPath(data_directory)).value_or(wire::UNKNOWN_ORIGIN);

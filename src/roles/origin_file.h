@@ -8,6 +8,16 @@
 
 namespace neurocut::roles {
 
+// What no copy of a file preserves.
+struct FileIdentity {
+  uint64_t birth_time_ns = 0;  // 0 if the file system or the kernel reports none.
+  uint64_t inode = 0;
+  uint64_t generation = 0;  // Of the inode. 0 if the file system reports none.
+};
+
+// Blocks.
+StatusOr<FileIdentity> GetFileIdentity(const std::filesystem::path& path);
+
 // The file `log/origin` in a controller's data directory, which holds its own birth time. No copy
 // tool can preserve that time, so a mismatch shows that the directory was moved to another file
 // system or restored from a backup. A rename within a file system keeps it. Without birth times,

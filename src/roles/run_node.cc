@@ -29,6 +29,7 @@
 #include "roles/cluster_file_watcher.h"
 #include "roles/configuration_file.h"
 #include "roles/controller_node.h"
+#include "roles/copied_data.h"
 #include "roles/data_directory.h"
 #include "roles/gateway_node.h"
 #include "roles/part_transfer.h"
@@ -292,6 +293,7 @@ Status RunController(const NodeContext& context) {
   ASSIGN_OR_RETURN(const auto consensus,
                    consensus::EtcdConsensus::Create(context.loop, std::move(etcd_options)));
   OriginFile origin_file(data_directory);
+  StartRecord start_record(context.config_directory, context.config.cluster_id);
   ControllerNode controller(
       context.loop, context.network.settings(), *log, *consensus,
       {.checkpoint_interval = std::chrono::milliseconds(context.config.checkpoint_interval_ms),
@@ -303,8 +305,10 @@ Status RunController(const NodeContext& context) {
        .history = {.cluster_id = context.config.cluster_id,
                    .accepted_cluster_id = context.options.accepted_cluster_id,
                    .kept_cluster_id = context.options.kept_cluster_id,
-                   .directory_origin = origin_file.origin()},
-       .origin_file = &origin_file},
+                   .directory_origin = origin_file.origin(),
+                   .first_start_error = start_record.first_start_error()},
+       .origin_file = &origin_file,
+       .start_record = &start_record},
       std::move(initial_applied_batch_table));
   ControllerProcess process(controller, *consensus);
   const Status result = RunLoop(context, process, consensus.get());
@@ -468,8 +472,7 @@ StatusOr<bool> RunNodeOnce(const NodeOptions& options,
   ASSIGN_OR_RETURN(cluster::ClusterConfig config, cluster::ReadClusterFile(options.cluster_file));
   // A cluster without credentials is on loopback, and so has no machine to replace.
   if (config.is_secure()) RETURN_IF_ERROR(cluster::CheckCountsReplacements(options.cluster_file));
-  // ClaimDataDirectory names the cause if the directory is that of another cluster.
-  const Status configuration_status = LoadConfiguration(options.data_directory, config);
+  RETURN_IF_ERROR(LoadConfiguration(options.data_directory, options.name, config));
   ASSIGN_OR_RETURN(const NodeId self, config.FindNode(options.name));
   RETURN_IF_ERROR(CheckNotRemoved(cluster::BuildTopology(config), self));
   const cluster::NodeConfig& node = config.nodes[self.value()];
@@ -481,7 +484,9 @@ StatusOr<bool> RunNodeOnce(const NodeOptions& options,
   if (!assignment.ok()) return AddContext(assignment.status(), options.cluster_file.string());
   ASSIGN_OR_RETURN(const DirectoryLock lock, ClaimDataDirectory(options.data_directory, config,
                                                                 self, network->GetFingerprint()));
-  RETURN_IF_ERROR(configuration_status);
+  // A restore in place leaves no sign of a copy.
+  if (!options.accepted_cluster_id.empty())
+    RETURN_IF_ERROR(SyncDirectoryTree(options.data_directory));
 
   std::optional<transport::TlsFiles> tls;
   if (config.is_secure())

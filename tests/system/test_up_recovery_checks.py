@@ -87,6 +87,7 @@ def test_files_without_commits_are_no_node_data(start_cluster, tmp_path, monkeyp
 def test_resize_that_an_earlier_release_committed_is_finished(start_cluster):
     cluster = start_cluster(servers=1)
     cluster.stop()
+    shutil.rmtree(cluster.directory / "cluster/started")  # No earlier release wrote it.
     (cluster.directory / "resize.partial/old-cluster").mkdir(parents=True)
     (cluster.directory / "nodes").rename(cluster.directory / "resize.partial/old-nodes")
     cluster.start()
