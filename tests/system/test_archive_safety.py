@@ -7,6 +7,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
+from harness.admin import send_admin_action
 from harness.cluster import Cluster
 from harness.processes import (
     TIMEOUT_SECONDS,
@@ -146,6 +147,10 @@ def test_follow_ends_at_a_resize(start_cluster, tmp_path):
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as follower:
         try:
             wait_until((audited.archive / "incomplete-steps").exists, "the follower copies")
+            gateway = cluster.get_gateway()
+            wait_until(lambda: gateway.fetch_json("/v1/admin/state")["retain_mb"], "it retains")
+            action = {"action": "set_retention", "retain_mb": 0, "request_id": "end-retention"}
+            assert send_admin_action(gateway, action).status_code == 200
             cluster.stop()
             cluster.start(servers=2)
             assert "use a new directory" in follower.communicate(timeout=TIMEOUT_SECONDS)[1]
@@ -153,6 +158,25 @@ def test_follow_ends_at_a_resize(start_cluster, tmp_path):
             follower.kill()
     assert follower.returncode == 1
     assert not list_snapshots(audited.archive)
+
+
+def test_resize_completes_the_archive_and_keeps_the_retention(start_cluster, tmp_path):
+    audited = AuditedCluster(start_cluster(servers=1), tmp_path)
+    cluster = audited.cluster
+    audited.update_archive(retain_mb=7)
+    for _ in range(2):
+        audited.train_and_score()
+    cluster.stop()
+    options = {"data_dir": cluster.directory, "partitions": 2, "detach": True}
+    assert "Add --archive DIR" in get_error_output("up", **options)
+    assert "mistyped" in get_error_output("up", archive=tmp_path / "mistyped", **options)
+    assert len(cluster.read_config()["partitions"]) == 1
+
+    cluster.start(partitions=2, archive=audited.archive)
+    assert cluster.get_gateway().fetch_json("/v1/admin/state")["retain_mb"] == 7
+    audited.train_and_score()
+    for reply in audited.replies[:-1]:
+        audited.assert_reproduces(reply)
 
 
 def test_pruning_keeps_what_a_later_rollback_needs(start_cluster, tmp_path):

@@ -84,6 +84,7 @@ def test_committed_resize_completes_after_a_crash(start_cluster, tmp_path, renam
     cluster.start(servers=2)
     cluster.stop()
     shutil.rmtree(root / "nodes")
+    shutil.rmtree(root / "cluster/started")
     (root / "resize.partial").mkdir()
     (root / "cluster").rename(root / "resize.partial/cluster")
     for index, name in enumerate(["nodes", "cluster"]):
@@ -131,3 +132,23 @@ def test_stopped_cluster_of_hosts_restarts_with_another_layout(create_deployment
         assert duplicate["applied_version"] == reply["applied_version"]
     assert not gateway.train_batch(make_batch(2))["duplicate"]
     assert gateway.get_model_state() == expected_next_state
+
+
+def test_server_count_alone_lowers_no_replicas_and_keeps_the_snapshots(start_cluster):
+    cluster = start_cluster(partitions=2, replicas=3)
+    cluster.get_gateway().train_batch(make_batch(1))
+    cluster.run_client("snapshot", "create")
+    (snapshot,) = cluster.get_gateway().fetch_json("/v1/admin/state")["snapshots"]
+    for server_count in (7, 9, 5):  # The groups of 3 and 4 have no one replica count to keep.
+        cluster.stop()
+        cluster.start(servers=server_count)
+        assert get_layout(cluster) == (2, server_count / 2)
+    cluster.run_client("rollback", to_version=snapshot["version"])
+
+
+def test_too_few_servers_for_the_partitions_keep_their_spares(start_cluster):
+    cluster = start_cluster(partitions=3, replicas=2)
+    check_state = train_and_stop(cluster)
+    cluster.start(servers=5)
+    assert get_layout(cluster) == (2, 2.5)
+    check_state()

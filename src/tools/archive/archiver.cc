@@ -196,18 +196,9 @@ class Archiver {
   }
 
   StatusOr<wire::LogReadReply> ReadLog(wire::LogRead read) {
-    wire::ExportRequest request;
-    request.set_action(wire::ExportRequest::READ_LOG);
-    *request.mutable_log_read() = std::move(read);
-    ASSIGN_OR_RETURN(const std::string body,
-                     client_.Post("/v1/export", request.SerializeAsString()));
-    wire::ExportReply reply;
-    if (!reply.ParseFromString(body)) {
-      return MakeResponseError("expected blocks of the log");
-    }
-    if (!reply.log().error().empty()) return absl::UnavailableError(reply.log().error());
+    ASSIGN_OR_RETURN(wire::LogReadReply reply, FetchLogBlocks(client_, std::move(read)));
     RETURN_IF_ERROR(CheckSameLog(client_, archive_));
-    return std::move(*reply.mutable_log());
+    return reply;
   }
 
   // Returns `error` if the run must end with it.
@@ -365,6 +356,17 @@ class Archiver {
 };
 
 }  // namespace
+
+StatusOr<wire::LogReadReply> FetchLogBlocks(BlockingClient& client, wire::LogRead read) {
+  wire::ExportRequest request;
+  request.set_action(wire::ExportRequest::READ_LOG);
+  *request.mutable_log_read() = std::move(read);
+  ASSIGN_OR_RETURN(const std::string body, client.Post("/v1/export", request.SerializeAsString()));
+  wire::ExportReply reply;
+  if (!reply.ParseFromString(body)) return MakeResponseError("expected blocks of the log");
+  if (!reply.log().error().empty()) return absl::UnavailableError(reply.log().error());
+  return std::move(*reply.mutable_log());
+}
 
 StatusOr<ArchiverResult> UpdateArchive(const std::vector<Endpoint>& endpoints,
                                        const ArchiverOptions& options) {

@@ -9,9 +9,12 @@
 #include <vector>
 
 #include "base/status.h"
-#include "tools/client/endpoint.h"
+#include "tools/client/blocking_client.h"
+#include "wire/export.pb.h"
 
 namespace neurocut::tools {
+
+inline constexpr uint64_t kDefaultSnapshotRowCount = 100'000'000;
 
 struct ArchiverOptions {
   std::filesystem::path path;
@@ -27,6 +30,9 @@ struct ArchiverResult {
   // Whether a version is missing after one that was reproducible when this run began, or later.
   bool has_new_gap = false;
 };
+
+// One read of a controller's log. Blocks.
+StatusOr<wire::LogReadReply> FetchLogBlocks(BlockingClient& client, wire::LogRead read);
 
 // Creates or extends the archive, at least to the version that is current at the call. Blocks.
 StatusOr<ArchiverResult> UpdateArchive(const std::vector<Endpoint>& endpoints,

@@ -45,6 +45,13 @@ Status SetRetentionLimit(const std::vector<Endpoint>& endpoints, uint64_t megaby
   return SendAdminAction(endpoints, request, kActionRetryTimeout).status();
 }
 
+StatusOr<uint64_t> FetchRetentionLimit(const std::vector<Endpoint>& endpoints,
+                                       std::span<const uint32_t> controller_indices,
+                                       const LogCopier::LogReader& read_log) {
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> committed_limit, FetchCommittedLimit(endpoints));
+  return committed_limit ? *committed_limit : FetchStoredLimit(controller_indices, read_log);
+}
+
 StatusOr<uint64_t> RaiseRetentionLimit(const std::vector<Endpoint>& endpoints,
                                        std::optional<uint64_t> megabytes,
                                        std::span<const uint32_t> controller_indices,

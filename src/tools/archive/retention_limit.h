@@ -16,6 +16,11 @@ inline constexpr uint64_t kDefaultRetentionMegabytes = 1000;
 // Commits `megabytes` as the cluster's limit.
 Status SetRetentionLimit(const std::vector<Endpoint>& endpoints, uint64_t megabytes);
 
+// The committed limit, or else the highest that the controllers have stored, as after an upgrade.
+StatusOr<uint64_t> FetchRetentionLimit(const std::vector<Endpoint>& endpoints,
+                                       std::span<const uint32_t> controller_indices,
+                                       const LogCopier::LogReader& read_log);
+
 // Commits a limit of at least `megabytes`, but never a lower one than the cluster has, and returns
 // it. Without `megabytes`, only a limit of 0 changes, to the default. `controller_indices` are
 // asked for their limits if the admin state has none, as after an upgrade, or cannot be read.

@@ -16,7 +16,7 @@ struct ArchiveCommandOptions {
   ClientOptions client;
   std::string path;
   std::optional<uint64_t> retention_megabytes;
-  uint64_t snapshot_row_count = 100'000'000;
+  uint64_t snapshot_row_count = kDefaultSnapshotRowCount;
   bool is_following = false;
   bool is_checking = false;
   std::optional<uint64_t> first_kept_version;

@@ -30,6 +30,10 @@ void AddUpCommand(CLI::App& app) {
             "Partitions (default: servers divided by replicas)");
   command.add_flag("--replan", cluster.replans,
                    "Resize an existing cluster to the placement that a new one would get");
+  command
+      .add_option("--archive", options->archive_directory,
+                  "The archive to complete before a change of the partitions deletes the log")
+      ->type_name("DIR");
   add_count("--gateways", cluster.gateway_count, plan::kMaxPlannedGatewayCount,
             "Gateways (default: 1, or enough for --score-rate and --train-rate)");
   AddLoadOptions(command, cluster.load);

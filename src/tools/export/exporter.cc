@@ -96,8 +96,8 @@ Status FetchAppliedBatchTablePages(const std::vector<Endpoint>& endpoints,
   return OkStatus();
 }
 
-// A new cluster inherits the pauses and the request ids, but has neither the snapshots, the list of
-// actions nor a final pause.
+// A new cluster inherits the pauses, the retention limit and the request ids, but has neither the
+// snapshots, the list of actions nor a final pause.
 void ReduceAdminState(wire::AppliedBatchTableSnapshot& table) {
   const wire::AdminState state = table.admin_state();
   table.clear_admin_state();
@@ -106,6 +106,9 @@ void ReduceAdminState(wire::AppliedBatchTableSnapshot& table) {
   // A refusal changed nothing, and its cause may not hold in the new cluster.
   const auto is_refused = [](const wire::AdminAction& action) { return action.error_code() != 0; };
   actions.erase(std::remove_if(actions.begin(), actions.end(), is_refused), actions.end());
+  if (state.retention_megabytes() != 0) {
+    table.mutable_admin_state()->set_retention_megabytes(state.retention_megabytes());
+  }
   if (!state.is_paused() && state.paused_producer_ids().empty()) return;
   table.mutable_admin_state()->set_is_paused(state.is_paused());
   *table.mutable_admin_state()->mutable_paused_producer_ids() = state.paused_producer_ids();

@@ -1,1 +1,1 @@
-neurocut_add_library(launcher neurocut_client neurocut_export neurocut_roles)
+neurocut_add_library(launcher neurocut_archive neurocut_client neurocut_export neurocut_roles)

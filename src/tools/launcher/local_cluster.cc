@@ -9,8 +9,10 @@
 #include "consensus/etcd_options.h"
 #include "model/load_network.h"
 #include "plan/sizing.h"
+#include "roles/copied_data.h"
 #include "roles/wait_until.h"
 #include "tools/launcher/model_mirror.h"
+#include "tools/launcher/node_directories.h"
 #include "tools/launcher/online_resize.h"
 #include "tools/launcher/recovery_checks.h"
 #include "tools/launcher/resize.h"
@@ -173,15 +175,6 @@ Status WriteNewConfig(const fs::path& model, const model::Network& network,
   return cluster::WriteClusterFile(directory / cluster::kClusterFileName, config);
 }
 
-// Nodes end with their supervisor, but one with much memory takes seconds to do so.
-Status KillRemainingNodes(const LocalPaths& paths, const cluster::ClusterConfig& config) {
-  for (const cluster::NodeConfig& node : config.nodes) {
-    RETURN_IF_ERROR(
-        roles::DirectoryLock::StopHolder(paths.GetNodeDirectory(node.name), SIGKILL, kStopTimeout));
-  }
-  return OkStatus();
-}
-
 Status ResizeCluster(const LocalClusterOptions& options, const plan::Placement& placement,
                      const ClusterExporter& export_cluster, LocalCluster& cluster) {
   RETURN_IF_ERROR(CheckResizable(cluster.paths, cluster.config));
@@ -233,16 +226,20 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
     ASSIGN_OR_RETURN(network, model::LoadNetwork(*options.model));
     ASSIGN_OR_RETURN(cluster.config,
                      DesignCluster(options, plan::ProfileNetwork(*network, *options.model)));
+    RETURN_IF_ERROR(CheckNodesDirectory(paths, cluster.config));
   } else {
     ASSIGN_OR_RETURN(cluster.config, cluster::ReadClusterFile(paths.GetClusterFile()));
+    RETURN_IF_ERROR(CheckNodesDirectory(paths, cluster.config));
     // The supervisor may have ended before it followed a change. It reserves the ports below.
     RETURN_IF_ERROR(FollowConfiguration(cluster));
     cluster.ports = {};
     RETURN_IF_ERROR(CheckNodesHaveData(cluster, options.accepted_cluster_id));
     RepairModel(paths.GetConfigDirectory() / cluster.config.model_path, paths.GetNodesDirectory());
     RETURN_IF_ERROR(CheckCompatibility(options, cluster));
-    RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config));
-    if (options.accepted_cluster_id.empty()) RETURN_IF_ERROR(CheckDirectoryOrigins(cluster));
+    RETURN_IF_ERROR(KillRemainingNodes(paths, cluster.config, kStopTimeout));
+    RETURN_IF_ERROR(options.accepted_cluster_id.empty()
+                        ? CheckDirectoryOrigins(cluster)
+                        : roles::SyncDirectoryTree(paths.GetConfigDirectory()));
     ASSIGN_OR_RETURN(const auto placement, ChooseNewPlacement(options, cluster));
     if (placement && !options.replans && CanResizeOnline(*placement, cluster.config)) {
       cluster.pending_counts.server_count = placement->CountServers();
@@ -285,7 +282,7 @@ StatusOr<bool> StopLocalCluster(const fs::path& data_directory) {
   RETURN_IF_ERROR(status);
   ASSIGN_OR_RETURN(const cluster::ClusterConfig config,
                    cluster::ReadClusterFile(paths.GetClusterFile()));
-  RETURN_IF_ERROR(KillRemainingNodes(paths, config));
+  RETURN_IF_ERROR(KillRemainingNodes(paths, config, kStopTimeout));
   std::error_code ignored;
   fs::remove(paths.GetNodeList(), ignored);
   return supervisor.has_value();

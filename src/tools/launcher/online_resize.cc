@@ -9,6 +9,7 @@
 #include "roles/configuration_file.h"
 #include "roles/wait_until.h"
 #include "tools/client/cluster_changes.h"
+#include "tools/launcher/node_directories.h"
 #include "tools/launcher/readiness.h"
 
 namespace neurocut::tools {
@@ -148,7 +149,7 @@ StatusOr<cluster::ClusterConfig> ResizeRunningCluster(const std::filesystem::pat
     if (!stored.ok() || stored->configuration_number < configuration.number()) return false;
     config = *stored;
     return std::ranges::none_of(config.nodes, [&](const cluster::NodeConfig& node) {
-      return !config.HasName(node.name) && PathExists(paths.GetNodeDirectory(node.name));
+      return !config.HasName(node.name) && HasOwnDirectory(paths, config, node.name);
     });
   });
   if (has_followed) return config;
@@ -159,8 +160,10 @@ StatusOr<cluster::ClusterConfig> ResizeRunningCluster(const std::filesystem::pat
 
 Status FollowConfiguration(LocalCluster& cluster) {
   cluster::ClusterConfig config = cluster.config;
-  for (const auto& directory : cluster.paths.ListControllerDirectories(config)) {
-    RETURN_IF_ERROR(roles::LoadConfiguration(directory, config));
+  for (const cluster::NodeConfig& node : cluster.config.nodes) {
+    if (node.role != Role::kController) continue;
+    RETURN_IF_ERROR(
+        roles::LoadConfiguration(cluster.paths.GetNodeDirectory(node.name), node.name, config));
   }
   if (config.configuration_number == cluster.config.configuration_number) return OkStatus();
   const std::filesystem::path directory = cluster.paths.GetConfigDirectory();

@@ -10,9 +10,11 @@
 #include "replication/lineage.h"
 #include "replication/lost_commit_file.h"
 #include "replication/witness_file.h"
+#include "roles/copied_data.h"
 #include "roles/data_directory.h"
 #include "roles/origin_file.h"
 #include "storage/log_files.h"
+#include "tools/launcher/node_directories.h"
 #include "transport/posix_directory.h"
 
 namespace neurocut::tools {
@@ -58,7 +60,7 @@ StatusOr<std::vector<wire::AcceptedLoss>> ReadAcceptedLosses(const LocalCluster&
     fs::path path = cluster.paths.GetNodeDirectory(node.name);
     if (is_controller) path /= roles::kLogDirectoryName;
     // Opening would create it, and a node refuses a log without an identity file.
-    if (!PathExists(path)) continue;
+    if (!PathExists(path) || !HasOwnDirectory(cluster.paths, cluster.config, node.name)) continue;
     ASSIGN_OR_RETURN(const auto directory, transport::OpenPosixDirectory(path));
     const Status status = is_controller ? AppendControllerLosses(*directory, losses)
                                         : AppendWitnessLoss(*directory, losses);
@@ -128,7 +130,8 @@ Status CheckAcceptedId(const LocalCluster& cluster, const std::string& accepted_
 
 Status CheckDirectoryOrigins(const LocalCluster& cluster) {
   std::vector<wire::DirectoryOrigin> origins;
-  for (const fs::path& directory : cluster.paths.ListControllerDirectories(cluster.config)) {
+  for (const fs::path& directory :
+       ListOwnDirectories(cluster.paths, cluster.config, runtime::Role::kController)) {
     origins.push_back(roles::OriginFile::ReadOrigin(directory));
   }
   if (!replication::AreMostDirectoriesCopied(origins)) return OkStatus();
@@ -149,8 +152,11 @@ Status ConfirmMove(const fs::path& data_directory) {
   std::vector<fs::path> directories = {data_directory};
   if (is_local_cluster) {
     ASSIGN_OR_RETURN(const auto config, cluster::ReadClusterFile(paths.GetClusterFile()));
-    directories = paths.ListControllerDirectories(config);
+    RETURN_IF_ERROR(CheckNodesDirectory(paths, config));
+    directories = ListOwnDirectories(paths, config, runtime::Role::kController);
   }
+  // The operator deletes the original next.
+  RETURN_IF_ERROR(roles::SyncDirectoryTree(data_directory));
   for (const fs::path& directory : directories) {
     if (roles::OriginFile::ReadOrigin(directory) != wire::COPIED_DIRECTORY) continue;
     RETURN_IF_ERROR(roles::OriginFile::WriteOrigin(directory));

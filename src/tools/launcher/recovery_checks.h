@@ -27,8 +27,8 @@ Status CheckAcceptedId(const LocalCluster& cluster, const std::string& accepted_
 // Fails if most controllers' directories are copies, for which the controllers would stop too. The
 // nodes must have stopped.
 Status CheckDirectoryOrigins(const LocalCluster& cluster);
-// Marks the copy in `data_directory`, which is that of `up` or of one node, as the original. Fails
-// if it is in use.
+// Syncs the copy in `data_directory`, which is that of `up` or of one node, and marks it as the
+// original. Fails if it is in use.
 Status ConfirmMove(const std::filesystem::path& data_directory);
 
 // Returns an empty string unless a controller's disk is too full for its etcd member to start.

@@ -9,6 +9,7 @@
 #include "model/load_network.h"
 #include "plan/sizing.h"
 #include "tools/launcher/model_mirror.h"
+#include "tools/launcher/node_directories.h"
 #include "tools/launcher/recovery_checks.h"
 #include "training/configuration_change.h"
 
@@ -59,12 +60,9 @@ Status RemoveOldNodes(const LocalPaths& paths) {
   }
   ASSIGN_OR_RETURN(const cluster::ClusterConfig config,
                    cluster::ReadClusterFile(paths.GetClusterFile()));
+  RETURN_IF_ERROR(CheckAllDirectoriesOwned(paths, config));
   for (const cluster::NodeConfig& node : config.nodes) {
-    std::error_code error;
-    fs::remove_all(paths.GetNodeDirectory(node.name), error);
-    if (!error) continue;
-    return MakeError(StatusCode::kInternal, "cannot remove {}: {}",
-                     paths.GetNodeDirectory(node.name).string(), error.message());
+    RETURN_IF_ERROR(DeleteNodeDirectory(paths, config, node.name));
   }
   return SyncPath(paths.GetNodesDirectory());
 }
@@ -83,6 +81,16 @@ Status CheckRemovable(const fs::path& directory) {
     RETURN_IF_ERROR(CheckRemovable(entry.path()));
   }
   return OkStatus();
+}
+
+// The replicas keep their count if they can, and otherwise the partitions do. Only if that would
+// leave a group without a spare, fewer partitions get at least the old replicas.
+uint32_t ChoosePartitionCount(const runtime::Topology& stored, uint32_t server_count) {
+  const auto [min_count, max_count] = std::ranges::minmax(stored.ListReplicaCounts());
+  const bool keeps_replicas = min_count == max_count && server_count % min_count == 0;
+  const bool has_spares = server_count >= stored.partition_count * std::min(min_count, 2U);
+  return !keeps_replicas && has_spares ? stored.partition_count
+                                       : std::max(1U, server_count / min_count);
 }
 
 }  // namespace
@@ -108,8 +116,8 @@ StatusOr<std::optional<plan::Placement>> ChooseNewPlacement(const LocalClusterOp
   } else if (!server_count) {
     request = {request.partition_count.value_or(stored.partition_count),
                request.replica_count.value_or(min_count)};
-  } else if (!request.partition_count && *server_count % min_count == 0) {
-    request.replica_count = request.replica_count.value_or(min_count);
+  } else if (!request.partition_count && !request.replica_count) {
+    request.partition_count = ChoosePartitionCount(stored, *server_count);
   }
   ASSIGN_OR_RETURN(
       const auto network,
@@ -138,6 +146,7 @@ bool CanResizeOnline(const plan::Placement& placement, const cluster::ClusterCon
 }
 
 Status CheckResizable(const LocalPaths& paths, const cluster::ClusterConfig& config) {
+  RETURN_IF_ERROR(CheckAllDirectoriesOwned(paths, config));
   for (const cluster::NodeConfig& node : config.nodes) {
     RETURN_IF_ERROR(CheckRemovable(paths.GetNodeDirectory(node.name)));
   }

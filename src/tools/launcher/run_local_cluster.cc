@@ -9,6 +9,7 @@
 #include <cstdio>
 
 #include "cluster/credential_files.h"
+#include "tools/archive/complete_archive.h"
 #include "tools/export/final_export.h"
 #include "tools/launcher/log_files.h"
 #include "tools/launcher/online_resize.h"
@@ -179,6 +180,7 @@ Status FinishStart(const UpOptions& options, const LocalCluster& cluster, Superv
   RETURN_IF_ERROR(AwaitReadiness(options, cluster, supervisor, ready_pipe));
   RemoveFirstStartMarker(cluster);
   RemoveAcceptanceMarker(cluster);
+  supervisor.ObserveRecovery();
   return OkStatus();
 }
 
@@ -195,6 +197,8 @@ StatusOr<std::string> ExportOldLayout(const UpOptions& options, LocalCluster& cl
       gateways, "to resize it, start it with its old layout and run `neurocut training resume`"));
   RETURN_IF_ERROR(CheckNoManualSnapshots(
       gateways, "start the cluster with its old layout, and run `neurocut snapshot delete` first"));
+  RETURN_IF_ERROR(CompleteArchive(gateways, cluster.config.CountNodes(runtime::Role::kController),
+                                  options.archive_directory));
   PrintLine("Resizing: exporting the network, without its automatic snapshots");
   RETURN_IF_ERROR(ExportNetwork(gateways, directory).status());
   if (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) return gateways.front().cluster->GetId();

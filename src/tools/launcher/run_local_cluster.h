@@ -13,6 +13,8 @@ struct UpOptions {
   bool accept_bare_majority = false;       // See EtcdOptions.
   uint64_t accepted_omission_version = 0;  // See ControllerOptions.
   uint32_t start_timeout_seconds = 900;
+  // Gets the old layout's last steps before a resize deletes them. May be empty.
+  std::filesystem::path archive_directory;
 };
 
 // Supervises the cluster until a signal stops it. If the cluster cannot start, stops it and returns

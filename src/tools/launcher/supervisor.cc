@@ -16,6 +16,7 @@
 #include "roles/origin_file.h"
 #include "roles/wait_until.h"
 #include "tools/launcher/log_files.h"
+#include "tools/launcher/node_directories.h"
 #include "tools/launcher/online_resize.h"
 
 namespace neurocut::tools {
@@ -73,7 +74,8 @@ Supervisor::~Supervisor() {
     }
     return pid < 0;
   });
-  for (const auto& directory : cluster_.paths.ListControllerDirectories(cluster_.config)) {
+  for (const auto& directory :
+       ListOwnDirectories(cluster_.paths, cluster_.config, runtime::Role::kController)) {
     const Status status = roles::OriginFile::RenewOrigin(directory);
     if (!status.ok()) spdlog::warn("{}", GetMessage(status));
   }
@@ -118,7 +120,13 @@ bool Supervisor::ShouldRun(const std::string& name) const {
                                               : node.is_present();
 }
 
-// A node is removed only after others have its copies, so its data is no longer needed.
+void Supervisor::ObserveRecovery() {
+  has_recovered_ = true;
+  RetireRemovedNodes();
+}
+
+// A node is removed only after others have its copies. But nodes/ may be a backup from before that,
+// so the cluster must first have recovered without it.
 void Supervisor::RetireRemovedNodes() {
   for (const cluster::NodeConfig& node : cluster_.config.nodes) {
     if (node.is_present() || !PathExists(cluster_.paths.GetNodeDirectory(node.name)) ||
@@ -128,9 +136,8 @@ void Supervisor::RetireRemovedNodes() {
     if (const auto child = children_.find(node.name);
         child != children_.end() && child->second.pid != 0) {
       kill(child->second.pid, SIGKILL);
-    } else if (!is_node_list_stale_) {
-      std::error_code ignored;
-      std::filesystem::remove_all(cluster_.paths.GetNodeDirectory(node.name), ignored);
+    } else if (has_recovered_ && !is_node_list_stale_) {
+      DeleteNodeDirectory(cluster_.paths, cluster_.config, node.name).IgnoreError();
     }
   }
 }

@@ -30,6 +30,8 @@ class Supervisor {
   bool RunOnce();
   // Nodes that start from now on get no `node_arguments`.
   void ClearNodeArguments() { node_arguments_.clear(); }
+  // Call it once the cluster serves. From then on, the directories of removed nodes are deleted.
+  void ObserveRecovery();
 
   // Whether the node has ended by itself soon after each of its last few starts.
   bool IsFailing(NodeId node) const;
@@ -57,6 +59,7 @@ class Supervisor {
   std::string executable_;
   std::map<std::string, Child> children_;  // By node name, which a moved server keeps.
   Status follow_status_;                   // Of the last FollowConfiguration.
+  bool has_recovered_ = false;
   bool is_node_list_stale_ = true;
   TimePoint next_maintenance_time_ = kDistantPast;
 };
