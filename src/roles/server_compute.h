@@ -45,6 +45,7 @@ class ServerCompute {
   void DiscardExpiredTraces() { stages_.DiscardExpiredTraces(); }
   // Returns whether the coordinator needs a status at once.
   [[nodiscard]] bool EnforceMemoryBudget() {
+    if (attempts_.is_history_full()) storage_.HandleFullHistory();
     return attempts_.EnforceMemoryBudget(storage_.GetHeldVersion());
   }
   // Computes at most one slice. The node's own Advance began at `start_time`, which is also the

@@ -165,6 +165,7 @@ void ServerStorage::FillStatus(wire::ServerStatus& status) const {
   wire::StorageStatus& storage = *status.mutable_storage();
   checkpoint_store_.ListCheckpoints(*storage.mutable_checkpoints());
   storage.set_is_writing_checkpoint(checkpoint_writer_.is_writing());
+  storage.set_is_disk_slow(checkpoint_writer_.HasSlowDisk());
   storage.set_has_disk_error(checkpoint_store_.has_disk_error());
   for (const Version version : checkpoint_writer_.sent_versions()) {
     storage.add_sent_checkpoint_versions(version.value());

@@ -47,6 +47,7 @@ class ServerStorage {
 
   // Ignores the messages of other subsystems.
   void HandleMessage(NodeId sender, wire::Envelope& message);
+  void HandleFullHistory() { checkpoint_writer_.HandleFullHistory(); }
   void HandleLinkFailure(NodeId peer) { checkpoint_writer_.DropCheckpointReplica(peer); }
   void HandleDesiredState(const wire::DesiredState& desired_state);
   // Removes `state`, whose commit was lost, from the disk and from memory.

@@ -14,6 +14,11 @@ constexpr Duration kMinChunkInterval = 2ms;
 constexpr int kChunksPerPacingPeriod = 100;
 constexpr int kWriterStartsPerPacingPeriod = 4;
 constexpr uint32_t kMaxUnansweredPollCount = 4;
+// A disk is slow if it takes this for the mean chunk, which is under 13 MB/s, and if a stream has
+// waited for it for the reply timeout in all.
+constexpr Duration kSlowChunkDuration = 10 * kMinChunkInterval;
+// It then counts as slow for this long, unless it completes a file faster.
+constexpr Duration kSlowDiskDuration = 30s;
 
 }  // namespace
 
@@ -45,6 +50,7 @@ void CheckpointWriter::AddOwnFile(const wire::StateId& state, uint64_t stream_id
 void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_state) {
   pacing_period_ = desired_state.storage().pacing_period_ms() * 1ms;
   writer_index_ = desired_state.storage().writer_index();
+  may_omit_slow_disks_ = desired_state.storage().may_omit_slow_disks();
   const CheckpointRetention retention(desired_state.retention());
   std::erase_if(sent_versions_, [&](Version version) { return !retention.Contains(version); });
   std::erase_if(own_files_, [&](const auto& entry) { return !retention.Contains(entry.first); });
@@ -93,6 +99,39 @@ void CheckpointWriter::HandleAck(NodeId checkpoint_replica, const wire::Checkpoi
     entry->second = 0;
   } else {
     stream_->awaited_checkpoint_replicas.erase(entry);
+    stream_->write_durations[checkpoint_replica] += environment_.GetTime() - stream_->send_time;
+  }
+  if (checkpoint_replica != environment_.self() || !HasSlowDisk()) return;
+  if (IsSlow(checkpoint_replica)) {
+    slow_disk_end_time_ = environment_.GetTime() + kSlowDiskDuration;
+  } else if (stream_->has_sent_last_chunk && !ack.is_pending()) {
+    slow_disk_end_time_ = kDistantPast;
+  }
+}
+
+bool CheckpointWriter::IsSlow(NodeId checkpoint_replica) const {
+  const auto found = stream_->write_durations.find(checkpoint_replica);
+  Duration duration = found == stream_->write_durations.end() ? Duration() : found->second;
+  if (stream_->awaited_checkpoint_replicas.contains(checkpoint_replica)) {
+    duration += environment_.GetTime() - stream_->send_time;
+  }
+  return duration > std::max(stream_->chunk_count * kSlowChunkDuration,
+                             environment_.tuning().GetReplyTimeout());
+}
+
+void CheckpointWriter::HandleFullHistory() {
+  if (!stream_) return;
+  for (const NodeId checkpoint_replica : std::vector(stream_->request.checkpoint_replicas)) {
+    const bool is_local = checkpoint_replica == environment_.self();
+    const bool is_slow = IsSlow(checkpoint_replica);
+    if (is_local && is_slow) slow_disk_end_time_ = environment_.GetTime() + kSlowDiskDuration;
+    if (!may_omit_slow_disks_ || !(is_local ? HasSlowDisk() : is_slow)) continue;
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("the slow disk of {} holds back training; abandoning its copy of "
+                                 "the checkpoint of version {}",
+                                 environment_.topology().GetName(checkpoint_replica),
+                                 stream_->request.state->id.version()));
+    DropCheckpointReplica(checkpoint_replica);
   }
 }
 
@@ -219,6 +258,7 @@ void CheckpointWriter::SendChunk() {
   if (replica_.partition().is_corrupt()) return;  // The scrubber discards the replica.
   stream_->cursor = chunk.next_cursor;
   stream_->cell_count += chunk.cell_count;
+  ++stream_->chunk_count;
   stream_->has_sent_last_chunk = chunk.is_last;
   for (const NodeId checkpoint_replica : stream_->request.checkpoint_replicas)
     stream_->awaited_checkpoint_replicas[checkpoint_replica] = 0;

@@ -33,6 +33,7 @@ class CheckpointWriter {
       : environment_(environment), replica_(replica), store_(store) {}
 
   bool is_writing() const { return stream_.has_value() || request_.has_value(); }
+  bool HasSlowDisk() const { return environment_.GetTime() < slow_disk_end_time_; }
   // The oldest state that it keeps readable.
   std::optional<Version> GetHeldVersion() const;
   // The retained checkpoints that the present replica has stored on a remote replica.
@@ -48,6 +49,9 @@ class CheckpointWriter {
   void HandleAck(NodeId checkpoint_replica, const wire::CheckpointAck& ack);
   // Continues the present stream without `checkpoint_replica`.
   void DropCheckpointReplica(NodeId checkpoint_replica);
+  // Call it while the old values of committed steps hold back training. Continues the present
+  // stream without the slow disks, if the coordinator has allowed that.
+  void HandleFullHistory();
   TimePoint Advance();
   // Makes the next file one without a parent. Call before the replica closes.
   void Reset();
@@ -63,7 +67,9 @@ class CheckpointWriter {
     std::optional<wire::StateId> parent;
     std::optional<ImagePlanner> image_planner;  // Set if `parent` is.
     std::map<NodeId, uint32_t>
-        awaited_checkpoint_replicas;  // With the count of unanswered polls in a row.
+        awaited_checkpoint_replicas;             // With the count of unanswered polls in a row.
+    std::map<NodeId, Duration> write_durations;  // Of the chunks that each has acknowledged.
+    int64_t chunk_count = 0;
     uint64_t cursor = 0;
     uint64_t cell_count = 0;  // Of the chunks so far.
     bool has_sent_header = false;
@@ -92,6 +98,8 @@ class CheckpointWriter {
   bool HasOwnCheckpoint(const Request& request) const;
   // Lets the next file be an increment, if the replica has just been loaded from the local disk.
   void AdoptLoadedFile();
+  // Whether the present stream has waited far longer for `checkpoint_replica` than is usual.
+  bool IsSlow(NodeId checkpoint_replica) const;
   void StartStream();
   TimePoint GetNextChunkTime() const;
   void SendChunk();
@@ -104,6 +112,8 @@ class CheckpointWriter {
   // Of the last desired state; see StoragePlan.
   Duration pacing_period_{};
   uint32_t writer_index_ = 0;
+  bool may_omit_slow_disks_ = false;
+  TimePoint slow_disk_end_time_ = kDistantPast;
   std::optional<Request> request_;
   std::optional<Stream> stream_;
   std::optional<LastFile> last_file_;

@@ -61,6 +61,8 @@ class AttemptParticipant {
   // `checkpoint_version`, which is being written. Drops an attempt that exceeds the budget, and
   // returns whether the coordinator must get a report.
   bool EnforceMemoryBudget(std::optional<Version> checkpoint_version);
+  // Whether the coordinator is to start no step until old values have been freed.
+  bool is_history_full() const { return max_history_bytes_.has_value(); }
   // Returns false if there was nothing to do.
   bool ComputeSlice();
   // Watches the members whose messages are missing. Returns when to call it again.

@@ -20,6 +20,12 @@ size_t CheckpointInventory::required_domain_count() const {
   return 1;
 }
 
+bool CheckpointInventory::HasStalledDisk(NodeId server) const {
+  const wire::ServerStatus* status = replicas_.FindStatus(server);
+  return status != nullptr &&
+         (status->failures().is_disk_stalled() || status->storage().is_disk_slow());
+}
+
 const wire::HeldCheckpoint* CheckpointInventory::FindCopy(NodeId server, PartitionId partition,
                                                           const wire::StateId& state) const {
   const wire::ServerStatus* status = replicas_.FindStatus(server);
@@ -87,6 +93,16 @@ std::vector<PartitionId> CheckpointInventory::ListUnderReplicated(
     if (!SpansRequiredDomains(holders.front()[index])) partitions.emplace_back(index);
   }
   return partitions;
+}
+
+bool CheckpointInventory::IsCopyNeeded(NodeId server, const wire::StateId& state) const {
+  if (HasStalledDisk(server)) return false;
+  std::vector<std::vector<NodeId>> holders = std::move(ListHolders({state}).front());
+  return std::ranges::any_of(holders, [&](std::vector<NodeId>& servers) {
+    if (std::erase(servers, server) == 0) return false;
+    std::erase_if(servers, [this](NodeId holder) { return HasStalledDisk(holder); });
+    return !SpansRequiredDomains(servers);
+  });
 }
 
 bool CheckpointInventory::HasEnoughScrubbedCopies(const wire::StateId& state) const {

@@ -15,6 +15,8 @@ class CheckpointInventory {
   // The arguments must outlive this object.
   CheckpointInventory(const runtime::Topology& topology, const ReplicaTracker& replicas);
 
+  // Whether the server runs, and reports that its disk hangs or is slow.
+  bool HasStalledDisk(NodeId server) const;
   // Valid until the server's next report. Null unless the server runs and holds that checkpoint.
   const wire::HeldCheckpoint* FindCopy(NodeId server, PartitionId partition,
                                        const wire::StateId& state) const;
@@ -34,6 +36,9 @@ class CheckpointInventory {
   std::optional<PartitionId> FindUnavailable(const wire::StateId& state) const;
   // The partitions whose checkpoint of `state` running servers hold in too few domains, ascending.
   std::vector<PartitionId> ListUnderReplicated(const wire::StateId& state) const;
+  // Whether `server` has a copy of `state` for which working disks are no substitute, because they
+  // hold that partition in too few domains.
+  bool IsCopyNeeded(NodeId server, const wire::StateId& state) const;
   // Whether each partition has scrubbed copies of `state` in the required domains.
   bool HasEnoughScrubbedCopies(const wire::StateId& state) const;
 

@@ -48,7 +48,7 @@ bool CheckpointPlanner::HasWorkingDisk(NodeId server, bool accepts_stalled_disk)
   // The disk of an outgoing server is about to be lost.
   return status != nullptr && !environment_.topology().IsOutgoing(server) &&
          !status->storage().has_disk_error() &&
-         (accepts_stalled_disk || !status->failures().is_disk_stalled());
+         (accepts_stalled_disk || !inventory_.HasStalledDisk(server));
 }
 
 std::vector<NodeId> CheckpointPlanner::ChooseWriters(PartitionId partition) const {
@@ -173,7 +173,7 @@ bool CheckpointPlanner::IsBeingWritten(const std::vector<PartitionId>& partition
     return std::ranges::any_of(members, [&](NodeId server) {
       const wire::ServerStatus* status = replicas_.FindStatus(server);
       return status != nullptr && status->storage().is_writing_checkpoint() &&
-             !(status->failures().is_disk_stalled() && has_working_disk);
+             !(inventory_.HasStalledDisk(server) && has_working_disk);
     });
   });
 }
@@ -336,7 +336,9 @@ void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
     plan.set_writer_index((std::ranges::lower_bound(members, server) - members.begin()) %
                           kWriterCount);
   }
-  if (members.empty() || members.front() != server) return;
+  desired_state.mutable_storage()->set_may_omit_slow_disks(std::ranges::any_of(
+      members, [&](NodeId member) { return member != server && HasWorkingDisk(member); }));
+  if (members.empty() || ChooseSender(members) != server) return;
   for (const NodeId remote_replica : ChooseRemoteReplicas(members)) {
     const bool has_copy =
         has_target && inventory_.HoldsCheckpoint(remote_replica, partition, target_->state());
@@ -356,6 +358,13 @@ void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
   }
 }
 
+// A stream advances at the pace of its slowest disk, which includes the sender's own.
+NodeId CheckpointPlanner::ChooseSender(const std::vector<NodeId>& members) const {
+  return std::ranges::min(members, {}, [this](NodeId member) {
+    return std::pair(inventory_.HasStalledDisk(member), member);
+  });
+}
+
 std::vector<NodeId> CheckpointPlanner::ChooseRemoteReplicas(
     const std::vector<NodeId>& members) const {
   if (members.empty()) return {};
@@ -367,8 +376,8 @@ std::vector<NodeId> CheckpointPlanner::ChooseRemoteReplicas(
            domains.insert(topology.failure_domains[checkpoint_replica.value()]).second;
   };
   std::ranges::for_each(members, adds_domain);
-  const NodeId search_start =
-      remote_replica_search_starts_[topology.GetPartition(members.front()).value()];
+  const NodeId sender = ChooseSender(members);
+  const NodeId search_start = remote_replica_search_starts_[topology.GetPartition(sender).value()];
   const std::vector<NodeId>& servers = topology.servers();
   const size_t start_index = std::ranges::lower_bound(servers, search_start) - servers.begin();
   std::vector<NodeId> remote_replicas;
@@ -378,8 +387,7 @@ std::vector<NodeId> CheckpointPlanner::ChooseRemoteReplicas(
     const NodeId remote_replica = servers[(start_index + offset) % servers.size()];
     accepts_stalled_disk = offset > topology.server_count();  // As a last resort.
     if (std::ranges::count(members, remote_replica) == 0 &&
-        replicas_.links().AreConnected(members.front(), remote_replica) &&
-        adds_domain(remote_replica)) {
+        replicas_.links().AreConnected(sender, remote_replica) && adds_domain(remote_replica)) {
       remote_replicas.push_back(remote_replica);
     }
   }

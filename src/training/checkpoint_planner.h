@@ -76,7 +76,9 @@ class CheckpointPlanner {
   bool RunsInRequiredDomains() const;
   // `is_paced` is false if a snapshot waits for it, or a partition has too few copies.
   void StartCheckpoint(const wire::Record& head, bool is_paced);
-  // The servers of other groups that get a copy from the first of `members`, a group's writers.
+  // The one of `members`, a group's writers, that sends the remote copies. Requires a member.
+  NodeId ChooseSender(const std::vector<NodeId>& members) const;
+  // The servers of other groups that get a copy from it.
   std::vector<NodeId> ChooseRemoteReplicas(const std::vector<NodeId>& members) const;
   void ReplaceRemoteReplicas(PartitionId partition);
 

@@ -1,0 +1,93 @@
+// Checkpoint disks that are slow or hang, while the old values of steps fill the memory budget.
+#include "tests/simulation/admin_scenario.h"
+#include "tests/simulation/unchecked_run.h"
+
+namespace neurocut::simulation {
+namespace {
+
+constexpr std::string_view kAbandonmentMessage = "holds back training";
+
+std::unique_ptr<model::Network> MakeWideModel(uint64_t /*seed*/) { return MakeDenseModel(2, 60); }
+
+// The load of RunScenario fills this budget in about 6 s.
+ClusterOptions MakeOptions(uint32_t partition_count, uint32_t replica_count) {
+  return {.partition_count = partition_count,
+          .replica_count = replica_count,
+          .tuning = {.steps = {.base_step_memory_bytes = 6'000'000 / partition_count}}};
+}
+
+// Runs for `duration`, and returns the longest time without a change of get_value().
+Duration MeasureLongestGap(Simulation& run, Duration duration,
+                           absl::FunctionRef<uint64_t()> get_value) {
+  Duration longest_gap{};
+  TimePoint change_time = run.scheduler.now();
+  uint64_t value = get_value();
+  for (const TimePoint end_time = change_time + duration; run.scheduler.now() < end_time;) {
+    if (!run.scheduler.failure().empty()) break;
+    run.scheduler.RunFor(50ms);
+    longest_gap = std::max(longest_gap, run.scheduler.now() - change_time);
+    if (std::exchange(value, get_value()) != get_value()) change_time = run.scheduler.now();
+  }
+  return longest_gap;
+}
+
+// (partition_count, replica_count, the index of the replica whose disk hangs).
+using HungDiskTest = testing::TestWithParam<std::tuple<uint32_t, uint32_t, uint32_t>>;
+INSTANTIATE_TEST_SUITE_P(Layouts, HungDiskTest,
+                         testing::Values(std::tuple(1, 3, 0), std::tuple(1, 2, 1),
+                                         std::tuple(2, 2, 0), std::tuple(2, 2, 1)));
+
+TEST_P(HungDiskTest, TrainingAndCheckpointsContinue) {
+  const auto [partition_count, replica_count, replica_index] = GetParam();
+  const auto run_scenario = [&](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    const NodeId server = run.cluster.topology().GetServer(PartitionId(0), replica_index);
+    run.cluster.GetMachine(server).write_resume_time = run.scheduler.now() + 50s;
+    EXPECT_LT(MeasureLongestGap(run, 30s, [&] { return GetHead(run).applied_rows(); }), 2s);
+    EXPECT_GT(log.CountLines(kAbandonmentMessage), 0);
+    // Two servers have no second domain without that disk.
+    if (partition_count * replica_count == 2) return run.scheduler.RunFor(20s);
+    EXPECT_LT(MeasureLongestGap(run, 20s, [&] { return GetHead(run).checkpoint().version(); }), 8s);
+  };
+  RunScenario(MakeOptions(partition_count, replica_count), run_scenario, 1, MakeWideModel);
+}
+
+// No job takes so long that the disk counts as stalled, but a file has many chunks.
+TEST(SlowDiskTest, TrainingAndCheckpointsContinue) {
+  const auto run_scenario = [&](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    run.scheduler.RunFor(5s);
+    run.cluster.GetMachine(NodeId(0)).disk_slowdown = 480;
+    EXPECT_LT(MeasureLongestGap(run, 25s, [&] { return GetHead(run).applied_rows(); }), 2s);
+    EXPECT_GT(log.CountLines(kAbandonmentMessage), 0);
+    EXPECT_EQ(FetchReport(run).nodes(0).health(), wire::NodeReport::LAGGING);
+    EXPECT_LT(MeasureLongestGap(run, 10s, [&] { return GetHead(run).checkpoint().version(); }), 8s);
+    run.cluster.GetMachine(NodeId(0)).disk_slowdown = 1;
+  };
+  ClusterOptions options = MakeOptions(2, 2);
+  options.tuning.steps.base_step_memory_bytes = 42'000'000;
+  RunScenario(options, run_scenario, 1, [](uint64_t) { return MakeDenseModel(2, 500); });
+}
+
+// Training then waits for the checkpoints, since the log could otherwise never be trimmed.
+TEST(SlowDiskTest, CheckpointsCompleteIfEveryDiskIsSlow) {
+  const auto run_scenario = [&](Simulation& run) {
+    const std::vector<NodeId> servers = run.cluster.topology().servers();
+    const uint64_t first_version = GetHead(run).version();
+    const auto get_row_count = [&] { return GetHead(run).applied_rows(); };
+    Duration longest_gap{};
+    // A disk completes one job in each period, which is below the timeout for a chunk.
+    for (int period = 0; period < 6; ++period) {
+      for (const NodeId server : servers) {
+        run.cluster.GetMachine(server).write_resume_time = run.scheduler.now() + 15s;
+      }
+      longest_gap = std::max(longest_gap, MeasureLongestGap(run, 15s + 50ms, get_row_count));
+    }
+    EXPECT_GT(longest_gap, 2s);
+    EXPECT_GT(GetHead(run).previous_checkpoint().version(), first_version);
+  };
+  RunScenario(MakeOptions(1, 3), run_scenario, 1, MakeWideModel);
+}
+
+}  // namespace
+}  // namespace neurocut::simulation
