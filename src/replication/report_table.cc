@@ -37,6 +37,26 @@ bool ReportTable::ObserveReport(NodeId node, const wire::Timestamp& timestamp,
   return true;
 }
 
+bool ReportTable::IsCutOffFromGateway(NodeId server) const {
+  const runtime::Topology& topology = environment_.topology();
+  const std::vector<NodeId>& members = topology.ListGroupMembers(topology.GetPartition(server));
+  return std::ranges::any_of(topology.gateways, [&](NodeId gateway) {
+    return IsReportingSteadily(gateway) && !links_.AreConnected(gateway, server) &&
+           links_.CountConnected(gateway, members) != 0;
+  });
+}
+
+std::optional<PartitionId> ReportTable::FindUnreachablePartition(
+    NodeId gateway, const runtime::ServerSet& servers) const {
+  const runtime::Topology& topology = environment_.topology();
+  for (PartitionId partition; partition.value() < topology.partition_count;
+       partition = partition.GetNext()) {
+    const std::vector<NodeId> members = servers.ListGroupMembers(topology, partition);
+    if (!members.empty() && links_.CountConnected(gateway, members) == 0) return partition;
+  }
+  return std::nullopt;
+}
+
 void ReportTable::ObserveServerStatus(NodeId server, const wire::ServerStatus& status) {
   if (environment_.topology().GetRole(server) != runtime::Role::kServer) return;
   Entry& entry = entries_[server];

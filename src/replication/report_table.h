@@ -25,6 +25,11 @@ class ReportTable {
   // Whether the node has reported without a recent gap. Only then does its silence toward a peer
   // show a broken link, and not a pause or a restart.
   bool IsReportingSteadily(NodeId node) const;
+  // Whether a gateway has no link to `server`, although it has one to another member of its group.
+  bool IsCutOffFromGateway(NodeId server) const;
+  // A partition that has members in `servers`, none of which `gateway` has a link to.
+  std::optional<PartitionId> FindUnreachablePartition(NodeId gateway,
+                                                      const runtime::ServerSet& servers) const;
   // Whether the network has lost the status before the server's last one.
   bool IsPreviousStatusLost(NodeId server) const {
     return entries_[server].is_previous_status_lost;

@@ -134,7 +134,9 @@ Status CheckRemainingGateways(const Topology& topology, const Topology& next,
       CountMembers(healthy, remaining) != 0) {
     return OkStatus();
   }
-  return MakeError(kInvalid, "no active gateway that is running would remain; add one first");
+  return MakeError(
+      kInvalid,
+      "no active gateway that is running and reaches every partition would remain; add one first");
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ ServerHealth Reconfigurator::AssessServers() const {
   ServerHealth health;
   for (const NodeId server : topology_.servers()) {
     if (replicas_.IsInSync(server)) health.in_sync.Insert(server);
+    if (inventory_.HasStalledDisk(server)) health.stalled_disks.Insert(server);
     if (reports_.IsReporting(server)) continue;
     health.silent.Insert(server);
     Duration silence = reports_.GetSilenceDuration(server);
@@ -41,7 +42,10 @@ StatusOr<wire::Configuration> Reconfigurator::PlanRequestedChange(
     const wire::ConfigurationChange& change) const {
   runtime::ServerSet healthy = AssessServers().in_sync;
   for (const NodeId gateway : topology_.gateways) {
-    if (reports_.IsReporting(gateway)) healthy.Insert(gateway);
+    if (reports_.IsReporting(gateway) &&
+        !reports_.FindUnreachablePartition(gateway, replicas_.view())) {
+      healthy.Insert(gateway);
+    }
   }
   return PlanChange(change, topology_, healthy);
 }
@@ -93,6 +97,18 @@ std::string Reconfigurator::DescribeMissingCopies(const wire::AdminState& state,
   return {};
 }
 
+bool Reconfigurator::HoldsNeededCopy(NodeId node, const wire::AdminState& state,
+                                     const wire::Record& head) const {
+  if (!topology_.IsServer(node)) return false;
+  const auto is_needed = [&](const wire::StateId& id) { return inventory_.IsCopyNeeded(node, id); };
+  const wire::StateId& fallback = head.previous_checkpoint().state();
+  return is_needed(head.checkpoint().state()) ||
+         (!inventory_.FindUnavailable(fallback) && is_needed(fallback)) ||
+         std::ranges::any_of(state.snapshots(), [&](const wire::Snapshot& snapshot) {
+           return is_needed(snapshot.record().state());
+         });
+}
+
 std::string Reconfigurator::DescribeDrain(NodeId node, const Progress& progress,
                                           const ServerHealth& health,
                                           const std::string& missing_copies) const {
@@ -102,10 +118,20 @@ std::string Reconfigurator::DescribeDrain(NodeId node, const Progress& progress,
   // Other servers may have failed since the drain was accepted.
   const PartitionId partition = topology_.GetPartition(node);
   const std::vector<NodeId> in_sync = health.in_sync.ListGroupMembers(topology_, partition);
-  if (std::ranges::count_if(in_sync, [this](NodeId peer) { return topology_.IsActive(peer); }) <
+  std::vector<NodeId> remaining = in_sync;
+  std::erase_if(remaining, [this](NodeId peer) { return !topology_.IsActive(peer); });
+  if (std::ssize(remaining) <
       std::clamp<int64_t>(std::ssize(in_sync), 1, GetMinReplicaCount(topology_, partition))) {
     return fmt::format("too few active servers of partition {} hold the newest version",
                        partition.value());
+  }
+  for (const NodeId gateway : topology_.gateways) {
+    if (health.in_sync.Contains(node) && reports_.IsReporting(gateway) &&
+        reports_.links().AreConnected(gateway, node) &&
+        reports_.links().CountConnected(gateway, remaining) == 0) {
+      return fmt::format("{} has no link to an active server of partition {}",
+                         topology_.GetName(gateway), partition.value());
+    }
   }
   if (!missing_copies.empty()) return missing_copies;
   // Only this process can find that it has computed gradients from corrupt memory.
@@ -136,6 +162,9 @@ void Reconfigurator::UpdateProgress(const wire::AdminState& state, const wire::R
     if (is_outgoing && !missing_copies) missing_copies = DescribeMissingCopies(state, head);
     progress.awaited =
         is_outgoing ? DescribeDrain(node, progress, health, *missing_copies) : DescribeJoin(node);
+    if (is_outgoing && progress.awaited.empty() && HoldsNeededCopy(node, state, head)) {
+      progress.awaited = "the other copies of one of its checkpoints are on stalled disks";
+    }
     if (!progress.awaited.empty()) {
       progress.ready_time.reset();
       continue;

@@ -45,6 +45,8 @@ class Reconfigurator {
   std::string DescribeDrain(NodeId node, const Progress& progress, const ServerHealth& health,
                             const std::string& missing_copies) const;
   std::string DescribeMissingCopies(const wire::AdminState& state, const wire::Record& head) const;
+  // A stalled disk still lists its copies, but may never deliver them.
+  bool HoldsNeededCopy(NodeId node, const wire::AdminState& state, const wire::Record& head) const;
   std::string_view DescribeMissingSnapshotCopies(const wire::StateId& state) const;
   void UpdateProgress(const wire::AdminState& state, const wire::Record& head,
                       const ServerHealth& health);

@@ -16,13 +16,16 @@ using runtime::Topology;
 // This many silent servers are never widespread, nor is a quarter of all.
 constexpr size_t kMaxIsolatedSilentCount = 3;
 
-// Whether the group keeps two servers in sync without `server`, in as many domains as before.
+// Whether the group keeps two servers in sync and with working disks without `server`, in as many
+// domains as before.
 bool CanSpare(const Topology& topology, const ServerHealth& health, NodeId server) {
   const auto get_domain = [&](NodeId node) { return topology.failure_domains[node.value()]; };
   std::vector<uint32_t> domains;
   for (const NodeId peer :
        health.in_sync.ListGroupMembers(topology, topology.GetPartition(server))) {
-    if (peer != server && topology.IsActive(peer)) domains.push_back(get_domain(peer));
+    if (peer != server && topology.IsActive(peer) && !health.stalled_disks.Contains(peer)) {
+      domains.push_back(get_domain(peer));
+    }
   }
   return domains.size() >= 2 && (std::ranges::min(domains) != std::ranges::max(domains) ||
                                  domains.front() == get_domain(server));

@@ -12,6 +12,7 @@ struct ServerHealth {
   runtime::ServerSet in_sync;
   runtime::ServerSet silent;
   runtime::ServerSet lost;  // Those of `silent` that have been so for the repair delay.
+  runtime::ServerSet stalled_disks;
 };
 
 struct ServerMove {

@@ -81,7 +81,13 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
     entry.set_node(node.value());
     if (!peers_.IsAlive(node)) continue;
     entry.set_health(wire::NodeReport::HEALTHY);
-    if (topology.GetRole(node) != runtime::Role::kController) continue;
+    if (topology.GetRole(node) == runtime::Role::kGateway) {
+      if (const auto partition = reports_.FindUnreachablePartition(node, replicas_.view())) {
+        entry.set_health(wire::NodeReport::LAGGING);
+        entry.set_lag_reason(fmt::format("reaches no server of partition {}", partition->value()));
+      }
+      continue;
+    }
     const std::optional<Version> durable_version = peers_.GetDurableVersion(node);
     entry.set_version(durable_version.value_or(Version()).value());
     if (!durable_version || entry.version() + kMaxHealthyVersionLag < report.version() ||
@@ -121,6 +127,9 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   }
   if (status == nullptr) return;
   entry.set_has_disk_error(status->storage().has_disk_error());
+  const bool is_cut_off = reports_.IsCutOffFromGateway(server);
+  if (is_cut_off) entry.set_lag_reason("a gateway has no link to it");
+  if (status->storage().is_disk_slow()) entry.set_lag_reason("slow disk");
   if (status->failures().is_disk_stalled()) entry.set_lag_reason("stalled disk");
   entry.set_version(status->state().version());
   report.set_scored_rows_per_second(report.scored_rows_per_second() +
@@ -136,7 +145,7 @@ void Reporter::AddServer(NodeId server, const wire::Record* head,
   } else if (head != nullptr && replicas_.IsInSync(server) &&
              runtime::ServerSet(head->view()).Contains(server) &&
              replicas_.state() == head->state() && !status->storage().has_disk_error() &&
-             !status->failures().is_disk_stalled() &&
+             !inventory_.HasStalledDisk(server) && !is_cut_off &&
              !std::ranges::binary_search(under_replicated, topology.GetPartition(server)) &&
              (!checkpoints_.IsWriter(server) || holds(head->checkpoint()) ||
               holds(head->previous_checkpoint()))) {

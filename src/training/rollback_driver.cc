@@ -84,7 +84,7 @@ bool RollbackDriver::SupervisePreparation() {
         pending_servers.push_back(server);
       } else if (const auto code = static_cast<StatusCode>(status->rollback().error_code());
                  code == StatusCode::kOk) {
-        if (IsCutOffFromGateway(server)) continue;
+        if (reports_.IsCutOffFromGateway(server)) continue;
         has_substitute = true;
         ++finished_count;
       } else {
@@ -141,23 +141,10 @@ bool RollbackDriver::HasRestored(NodeId server) const {
   return status != nullptr && status->has_state() && status->state() == snapshot_.state();
 }
 
-bool RollbackDriver::IsCutOffFromGateway(NodeId server) const {
-  const replication::LinkGraph& links = reports_.links();
-  for (uint32_t index = 0; index < topology_.gateway_count; ++index) {
-    const NodeId gateway = topology_.GetGateway(index);
-    if (reports_.IsReportingSteadily(gateway) && !links.AreConnected(gateway, server) &&
-        links.CountConnected(gateway, topology_.ListGroupMembers(topology_.GetPartition(server))) !=
-            0) {
-      return true;
-    }
-  }
-  return false;
-}
-
 std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition) {
   // Each half serves all scores for a while.
   const auto is_unusable = [this](NodeId server) {
-    return !replicas_.IsConnected(server) || IsCutOffFromGateway(server) ||
+    return !replicas_.IsConnected(server) || reports_.IsCutOffFromGateway(server) ||
            HasRestartedRepeatedly(server);
   };
   std::vector<NodeId> servers = restoring_servers_.ListGroupMembers(topology_, partition);
@@ -180,7 +167,7 @@ bool RollbackDriver::SuperviseRestore(bool is_awaited) {
   for (const NodeId server : topology_.servers()) {
     // It may be only paused, which its next reports show.
     if (replicas_.FindStatus(server) != nullptr && !reports_.IsReportingSteadily(server) &&
-        (!replicas_.IsConnected(server) || IsCutOffFromGateway(server))) {
+        (!replicas_.IsConnected(server) || reports_.IsCutOffFromGateway(server))) {
       pending_reason_ = "a gateway or a server cannot reach " + topology_.GetName(server);
       return false;
     }

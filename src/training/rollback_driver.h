@@ -53,8 +53,6 @@ class RollbackDriver {
   // limit starts once `finished_count` is as large.
   bool HasWaitedForSlowMembers(PartitionId partition, size_t finished_count, size_t pending_count);
   void HandleGroupFailure(NodeId server, const wire::RollbackResult& result);
-  // Whether a gateway cannot reach `server`, but reaches another member of its group.
-  bool IsCutOffFromGateway(NodeId server) const;
   // The running members that are to restore the snapshot, or none if the group has no spare one.
   std::vector<NodeId> ChooseRestoringServers(PartitionId partition);
   void HandleGroupWithoutSpare(PartitionId partition, bool is_awaited);

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "tests/simulation/admin_scenario.h"
 #include "tests/simulation/node_changes.h"
 #include "tests/simulation/random_run.h"
-#include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -145,9 +145,7 @@ TEST(RepairTest, ZoneThatIsCutOffStartsNoRepair) {
                     });
 }
 
-// The choice of a donor ignores the disks. This test expects that known issue, and fails once the
-// donor's group serves after its restart, as it does without repairs.
-TEST(KnownIssueTest, RepairMovesTheOnlyServerWithAWorkingDisk) {
+TEST(StalledDiskTest, RepairKeepsTheOnlyServerWithAWorkingDisk) {
   for (const Duration repair_delay : {0s, 2s}) {
     const auto run_scenario = [&](Simulation& run) {
       const runtime::Topology& topology = run.cluster.topology();
@@ -171,7 +169,7 @@ TEST(KnownIssueTest, RepairMovesTheOnlyServerWithAWorkingDisk) {
       run.scheduler.RunFor(8s);
       run.clients.TakeCounters();
       run.scheduler.RunFor(3s);
-      EXPECT_EQ(run.clients.TakeCounters().served_score_count == 0, repair_delay != 0s);
+      EXPECT_GT(run.clients.TakeCounters().served_score_count, 0);
     };
     RunScenario({.zone_count = 6,
                  .checkpoint_interval = 15s,
@@ -180,6 +178,69 @@ TEST(KnownIssueTest, RepairMovesTheOnlyServerWithAWorkingDisk) {
                  .replica_counts = {3, 4}},
                 run_scenario, 1);
   }
+}
+
+TEST(StalledDiskTest, RemovalOfTheOnlyServerWithAWorkingDiskWaits) {
+  const auto run_scenario = [&](Simulation& run) {
+    AdminClient admin(run);
+    NodeChanges changes(run, admin);
+    const auto has_checkpoint = [&] { return GetHead(run).checkpoint().version() != 0; };
+    ASSERT_TRUE(run.scheduler.RunUntil(has_checkpoint, 30s));
+    run.scheduler.RunFor(1s);
+    for (const NodeId server : {NodeId(0), NodeId(1)}) {
+      Machine& machine = run.cluster.GetMachine(server);
+      machine.read_resume_time = machine.write_resume_time = run.scheduler.now() + 15s;
+    }
+    run.scheduler.RunFor(4s);
+    wire::ConfigurationChange change;
+    change.add_removed_names("server-2");
+    admin.Commit(MakeChangeRequest(change));
+    run.scheduler.RunFor(8s);
+    EXPECT_FALSE(changes.reached_states().contains(runtime::NodeState::kRemoved));
+    changes.ExpectCompletion();
+  };
+  RunScenario({.partition_count = 1, .checkpoint_interval = 20s, .max_added_node_count = 1},
+              run_scenario);
+}
+
+void CutLinks(Simulation& run, const std::vector<NodeId>& first, const std::vector<NodeId>& second,
+              Duration duration) {
+  run.cluster.network().AddCut(first, second, CutKind::kDrop, duration);
+  run.cluster.network().AddCut(second, first, CutKind::kDrop, duration);
+}
+
+TEST(BrokenLinkTest, RemovalOfTheOnlyServerThatAGatewayReachesWaits) {
+  RunScenario({.partition_count = 1, .max_added_node_count = 1}, [](Simulation& run) {
+    AdminClient admin(run);
+    NodeChanges changes(run, admin);
+    CutLinks(run, {run.cluster.topology().GetGateway(1)}, {NodeId(0), NodeId(1)}, 20s);
+    run.scheduler.RunFor(3s);
+    wire::ConfigurationChange change;
+    change.add_removed_names("server-2");
+    admin.Commit(MakeChangeRequest(change));
+    run.scheduler.RunFor(10s);
+    run.clients.TakeCounters();
+    run.scheduler.RunFor(3s);
+    EXPECT_EQ(run.clients.TakeCounters().refused_score_count, 0);
+    EXPECT_FALSE(changes.reached_states().contains(runtime::NodeState::kRemoved));
+    EXPECT_EQ(FetchReport(run).nodes(0).lag_reason(), "a gateway has no link to it");
+    changes.ExpectCompletion();
+  });
+}
+
+TEST(BrokenLinkTest, GatewayThatReachesNoServerReplacesNoOther) {
+  RunScenario({.partition_count = 1, .max_added_node_count = 1}, [](Simulation& run) {
+    AdminClient admin(run);
+    const NodeId gateway = run.cluster.topology().GetGateway(1);
+    CutLinks(run, {gateway}, run.cluster.topology().servers(), 10s);
+    run.scheduler.RunFor(4s);
+    EXPECT_EQ(FetchReport(run).nodes(gateway.value()).health(), wire::NodeReport::LAGGING);
+    wire::ConfigurationChange change;
+    change.add_removed_names("gateway-0");
+    const StatusOr<wire::AdminReply> reply = admin.Call(MakeChangeRequest(change));
+    EXPECT_THAT(reply.ok() ? reply->action().error() : GetMessage(reply.status()),
+                HasSubstr("reaches every partition"));
+  });
 }
 
 class RandomNodeChangesTest : public testing::TestWithParam<uint64_t> {};
