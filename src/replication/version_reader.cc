@@ -53,6 +53,12 @@ bool VersionReader::IsOfAnotherHistory(const wire::Record& record) const {
                                         IsOfAnotherEpoch(record, seen_record_id_));
 }
 
+bool VersionReader::HasSeen(const wire::RecordId& id) const {
+  return seen_record_ && id.version() <= seen_record_->version() &&
+         id.accepted_loss().cluster_id() == seen_record_id_.accepted_loss().cluster_id() &&
+         !IsOfAnotherEpoch(*seen_record_, id);
+}
+
 // A real stop reaches every controller with the next heartbeat. One that a majority does not share
 // is that of a controller which has returned with a history that was given up.
 void VersionReader::UpdateHistoryStatus(TimePoint read_time) {

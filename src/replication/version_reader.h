@@ -43,6 +43,9 @@ class VersionReader {
   VersionSnapshot GetPassVersion() const;
   // The newest record that this gateway has seen. Empty before the first.
   const wire::RecordId& seen_record_id() const { return seen_record_id_; }
+  const wire::Record* seen_record() const { return seen_record_.get(); }  // May be null.
+  // Whether the record of `id` is the seen record, or precedes it in its history.
+  bool HasSeen(const wire::RecordId& id) const;
   // An error while a controller reports a stop for lost commits, and no majority answers reads.
   const Status& history_status() const { return history_status_; }
 

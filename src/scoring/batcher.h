@@ -26,6 +26,8 @@ class Batcher {
   Batcher(runtime::Environment& environment, replication::VersionReader& versions,
           const PartitionMonitor& partitions, dataflow::Router& router);
 
+  replication::VersionReader& versions() { return versions_; }
+
   void Score(runtime::ScoreRequest request, runtime::ReplyHandler<runtime::ScoreReply> on_reply);
   TimePoint last_cut_time() const { return live_.cut_time; }
   bool IsBulk(const runtime::ScoreRequest& request) const;

@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "model/rows.h"
+#include "runtime/cluster_version.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -85,6 +86,7 @@ void ScoreForwarder::SendCall(std::vector<NodeId> peers, std::vector<PendingScor
   const TimePoint now = environment_.GetTime();
   wire::Envelope message;
   message.mutable_forwarded_requests()->set_call_id(*next_call_id_);
+  message.mutable_forwarded_requests()->set_seen_version(versions_.seen_record_id().version());
   for (const PendingScore& request : requests) {
     wire::ForwardedRequests::Request& entry = *message.mutable_forwarded_requests()->add_requests();
     entry.set_rows(request.content.rows);
@@ -93,16 +95,20 @@ void ScoreForwarder::SendCall(std::vector<NodeId> peers, std::vector<PendingScor
     entry.set_max_input_magnitude(request.content.max_input_magnitude);
   }
   environment_.Multicast(peers, message);
-  calls_[(*next_call_id_)++] = {std::move(peers), now, std::move(requests)};
+  calls_[(*next_call_id_)++] = {std::move(peers), now, std::move(requests),
+                                versions_.snapshot().current.version};
 }
 
 void ScoreForwarder::HandleRequests(NodeId peer, wire::ForwardedRequests& message) {
   struct Replies {
     wire::Envelope message;
     int missing_count = 0;
+    uint64_t seen_version = 0;
     bool has_failure = false;  // A row over the work limit fails on any gateway, so it is none.
   };
-  const auto replies = std::make_shared<Replies>(Replies{.missing_count = message.requests_size()});
+  const auto replies = std::make_shared<Replies>(
+      Replies{.missing_count = message.requests_size(),
+              .seen_version = message.has_seen_version() ? message.seen_version() : UINT64_MAX});
   replies->message.mutable_forwarded_replies()->set_call_id(message.call_id());
   if (message.requests().empty()) return HandleQuery(peer, replies->message);
   for (wire::ForwardedRequests::Request& request : *message.mutable_requests()) {
@@ -116,6 +122,12 @@ void ScoreForwarder::HandleRequests(NodeId peer, wire::ForwardedRequests& messag
       }
       replies->has_failure |= !reply.ok() && !absl::IsOutOfRange(reply.status());
       if (--replies->missing_count != 0) return;
+      wire::ForwardedReplies& output = *replies->message.mutable_forwarded_replies();
+      *output.mutable_seen_record_id() = versions_.seen_record_id();
+      if (const wire::Record* record = versions_.seen_record();
+          record != nullptr && record->version() > replies->seen_version) {
+        *output.mutable_seen_record() = *record;
+      }
       // Without pass_duration_ns, `peer` stops forwarding to this gateway.
       if (replies->has_failure) return environment_.Send(peer, replies->message);
       SendReplies(peer, replies->message);
@@ -138,6 +150,12 @@ void ScoreForwarder::SendReplies(NodeId peer, wire::Envelope& message) {
   environment_.Send(peer, message);
 }
 
+bool ScoreForwarder::IsInHistory(const wire::ForwardedReplies& message) const {
+  return message.has_seen_record_id()
+             ? versions_.HasSeen(message.seen_record_id())
+             : environment_.GetClusterVersion() < runtime::kClusterVersion5;
+}
+
 void ScoreForwarder::HandleReplies(NodeId peer, const wire::ForwardedReplies& message) {
   const auto entry = calls_.find(message.call_id());
   if (entry == calls_.end() || std::erase(entry->second.peers, peer) == 0) return;
@@ -145,23 +163,36 @@ void ScoreForwarder::HandleReplies(NodeId peer, const wire::ForwardedReplies& me
   NEUROCUT_CHECK(message.replies_size() == std::ssize(call.requests));
   targets_.ObservePeer(peer, Duration(message.pass_duration_ns()));
   const TimePoint now = environment_.GetTime();
+  const bool has_new_record =
+      message.seen_record().version() > versions_.seen_record_id().version();
+  if (message.has_seen_record()) versions_.HandleCommitNotice(message.seen_record());
+  const bool is_in_history = IsInHistory(message);
   for (int index = 0; PendingScore & request : call.requests) {
     const wire::ForwardedReplies::Reply& reply = message.replies(index++);
     // The peer measured the age after send_time.
     const runtime::CurrentVersion current{Version(reply.version()),
                                           call.send_time - Duration(reply.age_ns())};
-    if (reply.logits().empty() || !CheckFreshness(current, now).ok()) {
+    if (reply.logits().empty() || !is_in_history || current.version < call.min_version ||
+        !CheckFreshness(current, now).ok()) {
       if (!reply.logits().empty()) targets_.ObservePeer(peer, std::nullopt);
       if (call.peers.empty()) ScoreLocally(request);
     } else if (request.on_reply) {
-      std::exchange(request.on_reply,
-                    nullptr)(runtime::ScoreReply{current,
-                                                 {reply.logits().begin(), reply.logits().end()},
-                                                 {.arrival_time = request.arrival_time,
-                                                  .cut_time = call.send_time,
-                                                  .read_end_time = now,
-                                                  .pass_end_time = now,
-                                                  .is_forwarded = true}});
+      runtime::ScoreReply score{current,
+                                {reply.logits().begin(), reply.logits().end()},
+                                {.arrival_time = request.arrival_time,
+                                 .cut_time = call.send_time,
+                                 .read_end_time = now,
+                                 .pass_end_time = now,
+                                 .is_forwarded = true}};
+      auto on_reply = std::exchange(request.on_reply, nullptr);
+      if (has_new_record) {
+        deferred_replies_.emplace_back(
+            [on_reply = std::move(on_reply), score = std::move(score)]() mutable {
+              on_reply(std::move(score));
+            });
+      } else {
+        on_reply(std::move(score));
+      }
     }
   }
   if (call.peers.empty()) calls_.erase(entry);
@@ -174,6 +205,7 @@ void ScoreForwarder::ScoreLocally(PendingScore& request) {
 }
 
 TimePoint ScoreForwarder::Advance() {
+  for (runtime::Callback& send_reply : std::exchange(deferred_replies_, {})) send_reply();
   const TimePoint now = environment_.GetTime();
   const auto get_expiry_time = [this] {
     return calls_.empty() ? kDistantFuture

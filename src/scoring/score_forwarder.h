@@ -19,7 +19,8 @@ namespace neurocut::scoring {
 // A gateway with one core forwards to any larger ones, which need no clients of their own.
 //
 // The peer reads the version after the request has arrived, so the promises hold as for its own
-// clients.
+// clients. A reply counts only if its version is in this gateway's history, which the response's
+// cluster id and commit token name.
 class ScoreForwarder {
  public:
   // The arguments must outlive this object.
@@ -39,6 +40,7 @@ class ScoreForwarder {
     std::vector<NodeId> peers;  // Those that have not replied.
     TimePoint send_time;
     std::vector<PendingScore> requests;  // Empty if it only asks for the peers' pass durations.
+    Version min_version;  // A majority held it at send_time, so a lower one shows lost commits.
   };
 
   // Of its passes under load. Absent if this gateway must not forward.
@@ -48,15 +50,20 @@ class ScoreForwarder {
   void HandleQuery(NodeId peer, wire::Envelope& reply);
   void SendCall(std::vector<NodeId> peers, std::vector<PendingScore> requests);
   void SendReplies(NodeId peer, wire::Envelope& message);
+  // Whether the versions of the replies in `message` are in this gateway's history.
+  bool IsInHistory(const wire::ForwardedReplies& message) const;
   // Takes the handler of `request`. Does nothing if it has none.
   void ScoreLocally(PendingScore& request);
 
   runtime::Environment& environment_;
   const runtime::Tuning& tuning_ = environment_.tuning();
   Batcher& batcher_;
+  replication::VersionReader& versions_ = batcher_.versions();
   bool has_one_core_ = false;
   ForwardingTargets targets_{tuning_.scoring};
   std::vector<PendingScore> waiting_;
+  // Replies that came with a new record. The commit token covers that only after this event.
+  std::vector<runtime::Callback> deferred_replies_;
   std::map<uint64_t, Call> calls_;  // By id, which is also the order of their send times.
   std::optional<uint64_t> next_call_id_;
   TimePoint next_send_time_ = kDistantPast;

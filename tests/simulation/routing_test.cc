@@ -263,6 +263,59 @@ TEST(RoutingTest, OneCoreGatewaysLeaveTheirPassesToLargerOnes) {
               [](uint64_t) { return MakeDenseModel(3, 6); });
 }
 
+// Sends scores to gateway-0, whose own passes are slow and which gets no commit notice. Returns the
+// number that were forwarded. `change_replies` may alter its peers' messages.
+int CountForwardedScores(Simulation& simulation,
+                         absl::FunctionRef<void(wire::ForwardedReplies&)> change_replies) {
+  const NodeId gateway = simulation.cluster.topology().GetGateway(0);
+  auto& node = static_cast<roles::GatewayNode&>(simulation.cluster.GetNode(gateway));
+  simulation.cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+    if (receiver != gateway) return true;
+    if (message.has_forwarded_replies()) change_replies(*message.mutable_forwarded_replies());
+    if (message.has_commit_notice()) return false;
+    return !message.has_stage_reply() || DelayMessage(simulation, 60ms, sender, receiver, message);
+  });
+  const std::string rows = simulation.history.score_rows().CopyRows(0, 1).Encode();
+  int reply_count = 0;
+  int forwarded_count = 0;
+  const auto on_reply = [&](const StatusOr<runtime::ScoreReply>& reply) {
+    ++reply_count;
+    ASSERT_TRUE(reply.ok()) << reply.status();
+    forwarded_count += reply->stage_times.is_forwarded ? 1 : 0;
+    // The commit token names this record.
+    EXPECT_GE(node.versions().seen_record_id().version(), reply->current.version.value());
+  };
+  for (int index = 0; index < 600; ++index) {
+    simulation.cluster.CallGateway(
+        gateway, [&](runtime::GatewayService& service) { service.Score({rows, 1}, on_reply); });
+    simulation.scheduler.RunFor(5ms);
+  }
+  EXPECT_TRUE(simulation.scheduler.RunUntil([&] { return reply_count == 600; }, 5s));
+  simulation.cluster.set_interceptor(nullptr);
+  return forwarded_count;
+}
+
+TEST(RoutingTest, ForwardedScoreIsOfTheGatewaysOwnHistory) {
+  const auto run_scenario = [](Simulation& simulation) {
+    using Replies = wire::ForwardedReplies;
+    EXPECT_GT(CountForwardedScores(simulation, [](Replies&) {}), 300);
+    const auto change_cluster_id = [](Replies& replies) {
+      replies.mutable_seen_record_id()->mutable_accepted_loss()->set_cluster_id("restored");
+    };
+    const auto change_epoch = [](Replies& replies) {
+      replies.mutable_seen_record_id()->set_epoch_id(1);
+    };
+    const auto lower_versions = [](Replies& replies) {
+      for (Replies::Reply& reply : *replies.mutable_replies()) reply.set_version(1);
+    };
+    EXPECT_EQ(CountForwardedScores(simulation, change_cluster_id), 0);
+    EXPECT_EQ(CountForwardedScores(simulation, change_epoch), 0);
+    EXPECT_EQ(CountForwardedScores(simulation, lower_versions), 0);
+  };
+  RunScenario({.gateway_count = 3}, run_scenario, /*default_seed_count=*/1,
+              [](uint64_t) { return MakeDenseModel(3, 6); });
+}
+
 // HistoryChecker compares the age in each reply with the time of its version's commit.
 TEST(RoutingTest, AgeOfAForwardedScoreIncludesTheTransit) {
   const auto run_scenario = [](Simulation& simulation) {
