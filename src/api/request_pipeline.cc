@@ -40,6 +40,19 @@ bool DeliverReply(ThreadContext& thread, uint64_t ticket, ServiceReply& reply) {
   return true;
 }
 
+// The version that the response to a query or an admin action states.
+std::optional<Version> FindQueryVersion(const PendingRequest& request) {
+  if (const auto* producer = std::get_if<runtime::ProducerReply>(&request.reply)) {
+    return producer->version;
+  }
+  if (const auto* admin = std::get_if<wire::AdminReply>(&request.reply)) {
+    return Version(admin->version());
+  }
+  const auto* status = std::get_if<std::shared_ptr<SharedStatus>>(&request.reply);
+  if (status == nullptr || !(*status)->reply.current) return std::nullopt;
+  return (*status)->reply.current->version;
+}
+
 }  // namespace
 
 Status PendingRequest::GetStatus() const {
@@ -178,20 +191,27 @@ void RequestPipeline::StartReadinessProbe() {
   thread_.readiness_query.AddRequest(IssueTicket(requests_.size() - 1));
 }
 
+void RequestPipeline::StartQuery(std::move_only_function<void(size_t request_index)> start) {
+  start(requests_.size() - 1);
+  requests_.back().start_query = std::move(start);
+}
+
 void RequestPipeline::StartStatusQuery() {
   SetSize(requests_.back(), 0, sizeof(wire::NodeReport) * server_.options.topology.node_count());
-  thread_.status_query.AddRequest(IssueTicket(requests_.size() - 1));
+  StartQuery([this](size_t index) { thread_.status_query.AddRequest(IssueTicket(index)); });
 }
 
 void RequestPipeline::StartProducerQuery(std::string producer_id) {
-  server_.service.GetProducer(std::move(producer_id),
-                              MakeHandler<runtime::ProducerReply>(requests_.size() - 1));
+  StartQuery([this, producer_id = std::move(producer_id)](size_t index) {
+    server_.service.GetProducer(producer_id, MakeHandler<runtime::ProducerReply>(index));
+  });
 }
 
 void RequestPipeline::StartLearnedRowsQuery(wire::LearnedRowsQuery query) {
-  SetSize(requests_.back(), 0, 2 * query.ByteSizeLong());
-  server_.service.QueryLearnedRows(std::move(query),
-                                   MakeHandler<runtime::ProducerReply>(requests_.size() - 1));
+  SetSize(requests_.back(), 0, 3 * query.ByteSizeLong());
+  StartQuery([this, query = std::move(query)](size_t index) {
+    server_.service.QueryLearnedRows(query, MakeHandler<runtime::ProducerReply>(index));
+  });
 }
 
 void RequestPipeline::StartExport(wire::ExportRequest request) {
@@ -201,7 +221,11 @@ void RequestPipeline::StartExport(wire::ExportRequest request) {
 
 void RequestPipeline::StartAdminRequest(runtime::AdminCall call) {
   call.cancellation = cancellation_.get_token();
-  server_.service.Administer(std::move(call), MakeHandler<wire::AdminReply>(requests_.size() - 1));
+  const bool is_query = call.request.kind() == wire::AdminRequest::READ_STATE;
+  auto start = [this, call = std::move(call)](size_t index) {
+    server_.service.Administer(call, MakeHandler<wire::AdminReply>(index));
+  };
+  return is_query ? StartQuery(std::move(start)) : start(requests_.size() - 1);
 }
 
 Status RequestPipeline::StartAfterTokenCheck(std::string token,
@@ -335,7 +359,7 @@ bool RequestPipeline::AcceptReply(uint64_t request_number, ServiceReply reply) {
 
 PendingRequest* RequestPipeline::GetWritableRequest(TimePoint now) {
   if (requests_.empty() || requests_.front().ticket != 0 || !CheckFirstScore(now) ||
-      !CheckFirstAcknowledgement()) {
+      !CheckFirstQuery() || !CheckFirstAcknowledgement()) {
     return nullptr;
   }
   PendingRequest& request = requests_.front();
@@ -343,10 +367,19 @@ PendingRequest* RequestPipeline::GetWritableRequest(TimePoint now) {
     version_floor_.RecordScore(*score);
   } else if (auto* train = std::get_if<runtime::TrainReply>(&request.reply)) {
     train->version = version_floor_.RecordVersion(train->version);
-  } else if (const auto* admin = std::get_if<wire::AdminReply>(&request.reply)) {
-    version_floor_.RecordVersion(Version(admin->version()));
+  } else if (const std::optional<Version> version = FindQueryVersion(request)) {
+    version_floor_.RecordVersion(*version);
   }
   return &request;
+}
+
+// The second read starts after the connection's version was written, so it finds at least that.
+bool RequestPipeline::CheckFirstQuery() {
+  PendingRequest& first = requests_.front();
+  const std::optional<Version> version = FindQueryVersion(first);
+  if (!first.start_query || !version || *version >= version_floor_.floor()) return true;
+  std::exchange(first.start_query, nullptr)(0);
+  return false;
 }
 
 bool RequestPipeline::CheckFirstAcknowledgement() {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -41,6 +42,8 @@ struct PendingRequest {
   std::string commit_token;  // Of a score, until its body is parsed.
   // The reply of a batch, while the admin state is read to find the last rollback.
   std::optional<runtime::TrainReply> held_acknowledgement;
+  // Calls the service for the query with this index. Empty once the query has been repeated.
+  std::move_only_function<void(size_t request_index)> start_query;
 };
 
 // The requests of one HTTP/1.x connection or one gRPC call. They run concurrently, and their
@@ -91,7 +94,7 @@ class RequestPipeline {
   bool AcceptReply(uint64_t request_number, ServiceReply reply);
 
   // Returns the oldest request if its reply may be written at `now`, which the caller must then do.
-  // Scores it again if it is stale or would go back in version.
+  // Starts it again if it is stale or would go back in version.
   PendingRequest* GetWritableRequest(TimePoint now);
   // Also records the response in the metrics.
   void RemoveWrittenRequest(TimePoint now);
@@ -110,8 +113,11 @@ class RequestPipeline {
   void ParseAgainAfterFieldRead(std::shared_ptr<RetainedBody> body, Status error);
   void SubmitBody(size_t request_index, ParsedBody body, TimePoint now);
   void SubmitScore(size_t request_index, Version min_version, TimePoint now);
-  // Returns false if the first request was submitted again.
+  // Starts the newest request, a query without effects whose response has a version.
+  void StartQuery(std::move_only_function<void(size_t request_index)> start);
+  // These return false if the first request was submitted again.
   bool CheckFirstScore(TimePoint now);
+  bool CheckFirstQuery();
   // An acknowledgement gets the connection's version, unless a rollback may lie between the two.
   // Returns false if the first request must wait for the admin state.
   bool CheckFirstAcknowledgement();

@@ -32,6 +32,24 @@ TEST_F(PipeliningTest, RunsRequestsConcurrentlyAndRespondsInOrder) {
   ExpectScore(client, 2, 6);
 }
 
+TEST_F(PipeliningTest, QueriesAgainRatherThanGoBackward) {
+  service.SetStatus({.current = {{Version(0), BootClock::now()}}});
+  SocketClient client(GetEndpoint());
+  client.Send(FormatLongTimeoutScore(1) + FormatGet("/v1/producers/p") + FormatGet("/v1/status") +
+              FormatLongTimeoutScore(2));
+  // The last request has started, so both queries have been answered at an earlier version.
+  std::array calls = {service.TakeScoreCall(), service.TakeScoreCall()};
+  service.Train({.producer_id = "p", .sequence = 0}, [](const auto&) {});
+  service.SetStatus({.current = {{Version(3), BootClock::now()}}});
+  calls[0].Reply(2);
+  calls[1].Reply(2);
+  ExpectScore(client, 1, 2);
+  EXPECT_EQ(client.Receive().ParseBody().at("version"), 2);
+  ASSERT_EQ(client.Receive().ParseBody().at("version"), 3);
+  service.TakeScoreCall().Reply(3);
+  ExpectScore(client, 2, 3);
+}
+
 TEST_F(PipeliningTest, ScoresAgainRatherThanGoBackward) {
   SocketClient client(GetEndpoint());
   client.Send(FormatLongTimeoutScore(1) + FormatLongTimeoutScore(2) + FormatLongTimeoutScore(3));
