@@ -303,3 +303,5 @@ Within the limits, the scores still follow the labels. On the Fraud Detection Ha
 | A wave of 30% on 100 terminals, after 5,000 rows | 0.97, with 681 false declines | 0.13, with 26 |
 
 The largest rise of the mean score on three tables was 3.1 times, and the largest rise of false declines from 0 to 2.7% of the good rows.
+
+[Refusals](feed-refusals.md) have since replaced the lower weights, and also apply to ranges.

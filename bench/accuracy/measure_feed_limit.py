@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures what the feed limit prevents and what it costs, on real clusters (journal/guards.md).
+"""Measures what the feed limit prevents and what it costs, on real clusters (docs/guards.md).
 
 For each CSV table, it drafts a model and prints the log loss of `neurocut train`, on all rows and
 on the second half. It then learns the first --history-rows, and sends each feed from a snapshot of
@@ -81,9 +81,17 @@ def print_feed_results(cluster: Any, rows: pd.DataFrame, scored_row_count: int) 
     for name, batches in list_feeds(rows[scored_row_count:]):
         results = []
         for index, batch in enumerate(batches):
-            body = {"producer_id": name, "sequence": index, "last_sequence": index}
+            body: dict[str, object] = {
+                "producer_id": name,
+                "sequence": index,
+                "last_sequence": index,
+            }
             labels = batch["label"].tolist()
-            gateway.train_batch(body | {"transactions": list_transactions(batch), "labels": labels})
+            body |= {"transactions": list_transactions(batch), "labels": labels}
+            if (response := gateway.send_until_decided("/v1/train", body)).status_code != 200:
+                print(f"  {name}: batch {index} got {response.body['error']['code']}")
+                results.append(measure_scores())
+                break
             if 10 * (index + 1) // len(batches) > 10 * index // len(batches):
                 results.append(measure_scores())
         false_decline_counts, caught_counts, mean_scores = np.array(results).T
@@ -103,8 +111,7 @@ def measure_table(path: Path, directory: Path, options: argparse.Namespace) -> N
         with start_cluster(directory, options) as cluster:
             output = cluster.run_client("train", path, label="label", keep_order=True).stdout
             losses = " and ".join(re.findall(r"log loss ([\d.]+)", output))
-            discounted = cluster.get_gateway().fetch_json("/v1/guards")["feed_discounted_rows"]
-            print(f"{path.stem}, seed {seed}: {losses}, {discounted} rows discounted", flush=True)
+            print(f"{path.stem}, seed {seed}: {losses}", flush=True)
     (directory / "model.toml").write_text(model_text)
     table = pd.read_csv(path, dtype=str, keep_default_na=False).astype({"label": int})
     for row_count in options.history_rows:

@@ -209,10 +209,12 @@ groups:
           summary: The model has learned more consecutive {{ $labels.label }} rows than its limit, so scores are biased.
 
       - alert: NeurocutFeedLimitReached
-        expr: max by (job) (delta(neurocut_feed_discounted_rows[10m])) > 100
+        expr: |
+          max by (job) (max_over_time(neurocut_feed_backlog[10m])) > 0
+            or max by (job) (delta(neurocut_feed_discounted_rows[10m])) > 100
         labels: {severity: warning}
         annotations:
-          summary: Rows of one label get a lower weight, because of an attack wave, a backlog or late labels.
+          summary: Batches of mostly one label are refused, or before cluster version 5 get a lower weight. Run `neurocut guards show`.
 
       - alert: NeurocutRequiredFieldSuspended
         expr: max by (job) (neurocut_suspended_fields) > 0

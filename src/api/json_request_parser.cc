@@ -152,6 +152,7 @@ class OnDemandParser final : public JsonRequestParser {
       if (key == "file_rows") return ReadScalarText(value, file_rows);
       if (key == "return_scores") return ReadBoolean(value, key, parameters.return_scores);
       if (key == "only_if_first") return ReadBoolean(value, key, parameters.only_if_first);
+      if (key == "complete") return ReadBoolean(value, key, parameters.is_complete);
       if (key == "max_step_rows")
         return ReadInteger(value, key, parameters.max_step_rows.emplace());
       if (key == "producer_metadata") return ReadMetadata(value, producer_metadata);

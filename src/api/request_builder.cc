@@ -226,6 +226,7 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
       *std::move(parameters.producer_id), *parameters.sequence,     rows_.Encode(),
       *std::move(parameters.labels),      parameters.return_scores, parameters.only_if_first};
   request.max_step_rows = parameters.max_step_rows.value_or(0);
+  request.is_complete = parameters.is_complete;
   request.last_sequence = parameters.last_sequence;
   request.no_rollback_after = parameters.no_rollback_after;
   // Weights that are all 1 are the same content as none.

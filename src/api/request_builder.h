@@ -34,6 +34,7 @@ struct TrainParameters {
   std::optional<std::vector<float>> weights;  // Results of ConvertSampleWeight.
   bool return_scores = false;
   bool only_if_first = false;
+  bool is_complete = false;
   std::optional<uint64_t> max_step_rows;
 };
 

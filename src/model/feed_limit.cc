@@ -5,132 +5,103 @@
 namespace neurocut::model {
 namespace {
 
-// A mixed stream may have a shorter burst, and brings no refill while its batch is refused.
-constexpr uint64_t kMinFeedRows = 21;
-constexpr uint64_t kMinFeedRowsPerOtherRow = 19;
-// A step with this many rows of the limited label halves the credit that it leaves. A lasting fall
-// of the scores, like that of an empty model, therefore admits no later burst.
+// The odds of the rarer label in an attack wave: a share of 60%, or this multiple of the usual
+// odds.
+constexpr double kMaxWaveOdds = 1.5;
+constexpr double kMaxWaveOddsRatio = 10;
+// Of FeedBalance::recent_rows. surplus_rows may be that far below 0.
+constexpr double kWaveAllowanceShare = 0.25;
+// A batch with this many common rows halves recent_rows.
+constexpr double kRecentHalvingRows = 200;
+
+// The credit accrues a little faster than the usual odds, because those are an estimate.
+constexpr double kCreditMargin = 1.25;
+// Ordinary traffic has this much credit by chance, so it does not count.
+constexpr double kChanceCreditRows = 10;
+// A batch with this many rarer rows halves the credit that it leaves. Many small steps raise the
+// scores further than one large step with the same rows.
 constexpr double kCreditHalvingRows = 20;
+constexpr double kMaxCreditRows = kRareLabelRunLimit;
 
-// A step with this much weighted error halves the sums of the history.
-constexpr double kHistoryHalvingError = 256;
-// Of the usual error. It lets the history follow a lasting rise.
-constexpr double kMinMarginShare = 0.25;
+// During a backlog, a batch with so few rarer rows may be the live traffic of another producer.
+constexpr uint64_t kMaxLiveBatchRows = 2;
 
-// Of the usual error. With less, the other label's rows get a lower weight.
-constexpr double kMinErrorShare = 0.5;
+// A batch with this many rarer rows halves longest_run_rows.
+constexpr double kRunHalvingRows = 2000;
 
-// A few surprising rows must fit into the bucket of any model.
-constexpr double kMinRowError = 0.375;
-
-double ComputeUsualError(const FeedUsage& usage, double row_count) {
-  return row_count * usage.history_error / std::max(usage.history_rows, usage.history_error + 1);
+double GetBurstRows(const FeedLimit& limit) {
+  return static_cast<double>(std::max(limit.burst_rows, kMinFeedBurstRows));
 }
 
-// The drafted number of the other label's rows for one row of the limited label.
-double GetRowRatio(const FeedLimit& limit) {
-  return static_cast<double>(limit.interval_rows) / kRowsPerFeedInterval;
-}
-
-// It admits a run of the other label that normally comes with twice burst_rows rows. Counted in
-// errors, an accurate model would get a longer run, whose rows would lower its scores no less.
-double ComputeMaxMissingError(const FeedLimit& limit, const FeedUsage& usage) {
-  return kMinErrorShare * 2 * static_cast<double>(limit.burst_rows) *
-         std::min(1.0, ComputeUsualError(usage, GetRowRatio(limit)));
-}
-
-// A model that improves has lower errors, and a label that gets rarer has fewer rows than the draft
-// had. Only the lack of both shows that rows are missing.
-double ComputeArrivedError(const FeedLimit& limit, const FeedUsage& usage, const StepLabels& step) {
-  const double other_row_count =
-      static_cast<double>(step.row_counts[limit.label]) * GetRowRatio(limit);
-  return std::max<double>(ToFloat(step.errors[limit.label]),
-                          ComputeUsualError(usage, other_row_count));
-}
-
-struct Refill {
-  double expected_error = 0;  // It may become credit.
-  double margin = 0;
-};
-
-// A calibrated model has equal errors for both labels. With those of the other label alone, a feed
-// would raise its own refill without bound. With the history alone, an attack wave would be slow.
-Refill ComputeRefill(const FeedLimit& limit, const FeedUsage& usage, const StepLabels& step) {
-  const auto row_count = static_cast<double>(step.row_counts[!limit.label]);
-  const double usual_error = ComputeUsualError(usage, row_count);
-  return {.expected_error = (usual_error + ToFloat(step.errors[!limit.label])) / 2,
-          .margin = std::max(row_count / static_cast<double>(limit.interval_rows),
-                             kMinMarginShare * usual_error)};
-}
-
-// The errors of burst_rows usual rows. An accurate model would otherwise take many more rows in one
-// step, which can multiply its scores.
-double ComputeCapacity(const FeedLimit& limit, const FeedUsage& usage) {
-  const double row_error =
-      usage.history_error == 0 ? 1 : ComputeUsualError(usage, GetRowRatio(limit));
-  return static_cast<double>(limit.burst_rows) * std::clamp(row_error, kMinRowError, 1.0);
-}
-
-// The capacity may have fallen below excess_error.
-double ComputeAvailableError(const FeedLimit& limit, const FeedUsage& usage) {
-  return std::max(0.0, ComputeCapacity(limit, usage) - usage.excess_error);
+double GetUsableCredit(const FeedBalance& balance) {
+  return std::max(0.0, balance.credit_rows - kChanceCreditRows);
 }
 
 }  // namespace
 
-bool IsExcessiveFeed(LabelRowCounts row_counts, bool label, uint64_t available_rows) {
-  return row_counts[label] >= std::max({kMinFeedRows, kMinFeedRowsPerOtherRow * row_counts[!label],
-                                        2 * available_rows + 1});
+double FeedLimit::GetUsualOdds() const {
+  return kRowsPerFeedInterval / static_cast<double>(interval_rows);
 }
 
-// A step that exceeds one bucket is within the other, so at most one weight is below 1.
-LabelWeights FeedUsage::ChooseWeights(const FeedLimit& limit, const StepLabels& step) const {
-  LabelWeights weights = kFullLabelWeights;
-  if (limit.burst_rows == 0) return weights;
-  const auto limit_weight = [&weights](bool label, double demand, double supply) {
-    if (demand > supply) weights[label] = static_cast<float>(supply / demand);
-  };
-  const double error = ToFloat(step.errors[limit.label]);
-  const Refill refill = ComputeRefill(limit, *this, step);
-  limit_weight(limit.label, error,
-               ComputeAvailableError(limit, *this) + refill.expected_error + refill.margin);
-  const auto other_row_count = static_cast<double>(step.row_counts[!limit.label]);
-  limit_weight(!limit.label, kMinErrorShare * ComputeUsualError(*this, other_row_count),
-               std::max(0.0, ComputeMaxMissingError(limit, *this) - missing_error) +
-                   ComputeArrivedError(limit, *this, step));
-  return weights;
+double FeedLimit::CountSurplusRows(LabelRowCounts row_counts) const {
+  const double max_odds = std::max(kMaxWaveOdds, kMaxWaveOddsRatio * GetUsualOdds());
+  return static_cast<double>(row_counts[label]) -
+         max_odds * static_cast<double>(row_counts[!label]);
 }
 
-void FeedUsage::AddStep(const FeedLimit& limit, const StepLabels& step, LabelWeights weights) {
+double FeedBalance::CountAvailableRows(const FeedLimit& limit) const {
+  if (has_backlog) return 0;
+  return std::max(0.0, GetBurstRows(limit) - surplus_rows) + GetUsableCredit(*this);
+}
+
+bool FeedBalance::AdmitsRows(const FeedLimit& limit, LabelRowCounts row_counts) const {
+  const double added_rows = limit.CountSurplusRows(row_counts);
+  return limit.burst_rows == 0 || added_rows <= CountAvailableRows(limit) ||
+         (row_counts[limit.label] <= kMaxLiveBatchRows &&
+          surplus_rows + added_rows <= GetBurstRows(limit));
+}
+
+uint64_t FeedBalance::ComputeMaxCommonRun(const FeedLimit& limit, uint64_t max_run) const {
+  if (limit.burst_rows == 0) return max_run;
+  const double row_count = std::max(static_cast<double>(max_run) / kLongestRunMargin + 1,
+                                    kLongestRunMargin * longest_run_rows);
+  return static_cast<uint64_t>(std::min(row_count, static_cast<double>(max_run)));
+}
+
+void FeedBalance::AddRows(const FeedLimit& limit, LabelRowCounts row_counts, bool is_complete) {
   if (limit.burst_rows == 0) {
-    *this = {.discounted_rows = discounted_rows};
+    *this = {};
     return;
   }
-  const double capacity = ComputeCapacity(limit, *this);
-  const auto row_count = static_cast<double>(step.row_counts[limit.label]);
-  const double weight = weights[limit.label];
-  const double error = weight * ToFloat(step.errors[limit.label]);
-  const auto other_row_count = static_cast<double>(step.row_counts[!limit.label]);
-  const double other_weight = weights[!limit.label];
-  missing_error = std::clamp(
-      missing_error + kMinErrorShare * ComputeUsualError(*this, other_weight * other_row_count) -
-          ComputeArrivedError(limit, *this, step),
-      0.0, ComputeMaxMissingError(limit, *this));
-  const Refill refill = ComputeRefill(limit, *this, step);
-  const double sum =
-      std::min(excess_error, capacity) + error - other_weight * refill.expected_error;
-  excess_error = sum > 0 ? std::clamp(sum - refill.margin, 0.0, capacity)
-                         : std::max(sum, -static_cast<double>(kMaxFeedCreditRows)) /
-                               (1 + row_count / kCreditHalvingRows);
-  const double divisor = 1 + error / kHistoryHalvingError;
-  history_error = (history_error + error) / divisor;
-  history_rows = (history_rows + other_weight * other_row_count) / divisor;
-  discounted_rows += (1 - weight) * row_count +
-                     (1 - other_weight) * other_row_count / std::max(1.0, GetRowRatio(limit));
+  const auto rare_rows = static_cast<double>(row_counts[limit.label]);
+  const auto common_rows = static_cast<double>(row_counts[!limit.label]);
+  const double usual_rows = limit.GetUsualOdds() * common_rows;
+  const double added_rows = limit.CountSurplusRows(row_counts);
+  if (added_rows > 0) {
+    if (!is_complete) surplus_rows += std::max(0.0, added_rows - GetUsableCredit(*this));
+  } else {
+    // Rarer rows among enough common ones are evidence of a wave, so they repay a backlog too.
+    surplus_rows += has_backlog ? -(usual_rows + rare_rows) : added_rows;
+  }
+  recent_rows = std::min((recent_rows + rare_rows) / (1 + common_rows / kRecentHalvingRows),
+                         kMaxCreditRows / kWaveAllowanceShare);
+  surplus_rows = std::max(surplus_rows, -kWaveAllowanceShare * recent_rows);
+  has_backlog = surplus_rows > (has_backlog ? 0 : GetBurstRows(limit) / 2);
+  credit_rows = has_backlog ? 0
+                            : std::clamp(credit_rows + kCreditMargin * usual_rows - rare_rows, 0.0,
+                                         kMaxCreditRows) /
+                                  (1 + rare_rows / kCreditHalvingRows);
+  longest_run_rows /= 1 + rare_rows / kRunHalvingRows;
 }
 
-uint64_t FeedUsage::CountAvailableRows(const FeedLimit& limit) const {
-  return limit.burst_rows == 0 ? 0 : static_cast<uint64_t>(ComputeAvailableError(limit, *this));
+void FeedBalance::AddCommonRun(uint64_t row_count) {
+  longest_run_rows = std::max(longest_run_rows, static_cast<double>(row_count));
+}
+
+FeedBalance MakeMaxFeedBalance() {
+  return {.surplus_rows = -kMaxCreditRows,
+          .credit_rows = kMaxCreditRows,
+          .longest_run_rows = static_cast<double>(UINT64_MAX)};
 }
 
 }  // namespace neurocut::model

@@ -1,73 +1,68 @@
-// The bound on how far a feed of one label may shift all scores. See docs/guards.md.
+// The refusal of feeds that consist mostly of one label. See docs/guards.md.
 //
-// A row moves the parameters in proportion to its error. A token bucket therefore bounds the errors
-// of that label's rows, and rows of the other label refill it by about the errors that usually come
-// with them. Its state depends on neither batches nor producers. A step that would exceed it learns
-// the limited label with a lower weight. A second bucket does the same for the other label, while
-// those errors stay away. journal/guards.md has the measurements.
+// No row's weight depends on these rules. A backlog that is diluted enough has the labels of an
+// attack wave, so only gross shares count as evidence. journal/feed-refusals.md has the
+// measurements.
 #pragma once
 
 #include <array>
 #include <cstdint>
 
-#include "model/arithmetic.h"
-
 namespace neurocut::model {
 
-// All three are indexed by label.
-using LabelRowCounts = std::array<uint64_t, 2>;
-using LabelErrors = std::array<Fixed, 2>;   // The sum of the scores' distances from the label.
-using LabelWeights = std::array<float, 2>;  // The factor of each row's error, in [0, 1].
-inline constexpr LabelWeights kFullLabelWeights = {1, 1};
+using LabelRowCounts = std::array<uint64_t, 2>;  // Indexed by label.
 
 inline constexpr uint64_t kMaxFeedLimitRows = 1'000'000'000;  // For burst_rows and interval_rows.
-// In a drafted file, this many rows of the limited label come with FeedLimit::interval_rows.
+// This many rows of the rarer label usually come with FeedLimit::interval_rows of the common one.
 inline constexpr uint64_t kRowsPerFeedInterval = 4;
-// After rows of the other label have lowered the scores, the bucket holds up to this much more, so
-// that a late batch of the limited label can restore them.
-inline constexpr uint64_t kMaxFeedCreditRows = 150;
+// A lower FeedLimit::burst_rows counts as this many, because mixed traffic has such bursts.
+inline constexpr uint64_t kMinFeedBurstRows = 20;
+// The default limit on a run of the rarer label. That of the common label is the row count in
+// which this many rows of the rarer one are expected. journal/guards.md has the measurements.
+inline constexpr uint64_t kRareLabelRunLimit = 150;
+// Of a limit on runs to the longest run that real traffic has had.
+inline constexpr uint64_t kLongestRunMargin = 4;
 
-// Its unit is the error of a row that the model gets entirely wrong.
 struct FeedLimit {
-  bool label = true;        // The limited label.
-  uint64_t burst_rows = 0;  // The bucket holds their usual error. 0 means no limit.
-  // This many rows of the other label add at least one more than is usual. Never 0.
-  uint64_t interval_rows = 1;
+  bool label = true;           // The rarer label.
+  uint64_t burst_rows = 0;     // The largest surplus of its rows. 0 means no limit.
+  uint64_t interval_rows = 1;  // See kRowsPerFeedInterval. Never 0.
 
+  // The usual number of rows of the rarer label for one row of the common label.
+  double GetUsualOdds() const;
+  // The rows of the rarer label beyond the highest share that counts as an attack wave. It is
+  // negative for rows with a lower share.
+  double CountSurplusRows(LabelRowCounts row_counts) const;
   bool operator==(const FeedLimit&) const = default;
 };
 
-// Whether so many of the rows have `label` that chance does not explain it, and the bucket may take
-// over half of their weight. They are then refused, so that their sender can resend them. The bound
-// does not depend on that refusal.
-bool IsExcessiveFeed(LabelRowCounts row_counts, bool label, uint64_t available_rows);
+// What the feed limit remembers of the applied rows, which count with their sample weights.
+struct FeedBalance {
+  // The running sum of FeedLimit::CountSurplusRows. It is negative during an attack wave, whose
+  // share varies by chance.
+  double surplus_rows = 0;
+  // The rows of the rarer label that the latest common rows have lacked, and that may come late.
+  double credit_rows = 0;
+  double recent_rows = 0;       // A decaying count of the rarer label's rows.
+  double longest_run_rows = 0;  // Of the common label's runs that have ended. It decays.
+  // Set once surplus_rows is over half its limit, until it is repaid at the usual odds. Otherwise a
+  // few common rows from other producers would let a refused backlog continue.
+  bool has_backlog = false;
 
-// Sums over the applied rows of one step. Each row counts with its sample weight.
-struct StepLabels {
-  std::array<double, 2> row_counts{};
-  LabelErrors errors{};
+  // The largest surplus that the next batch may have.
+  double CountAvailableRows(const FeedLimit& limit) const;
+  // Whether a batch with these rows is within the limit on the rarer label.
+  bool AdmitsRows(const FeedLimit& limit, LabelRowCounts row_counts) const;
+  // The longest run of the common label that batches without a rarer row may make, or 0 for no
+  // limit. `max_run` is the limit on all runs of that label, and is never exceeded.
+  uint64_t ComputeMaxCommonRun(const FeedLimit& limit, uint64_t max_run) const;
+  // Rows that are known to be complete add no surplus.
+  void AddRows(const FeedLimit& limit, LabelRowCounts row_counts, bool is_complete = false);
+  void AddCommonRun(uint64_t row_count);
+  bool operator==(const FeedBalance&) const = default;
 };
 
-// The state of the bucket after a sequence of steps. The default is a full bucket.
-struct FeedUsage {
-  // The limited label's weighted errors, less the refills. In [-kMaxFeedCreditRows, burst_rows].
-  double excess_error = 0;
-  // A share of the usual errors, less those that have come. In [0, burst_rows].
-  double missing_error = 0;
-  // Decaying sums of those errors, and of the other label's weights. Their ratio is the usual
-  // error.
-  double history_error = 0;
-  double history_rows = 0;
-  // The sum of 1 - weight over the rows so far.
-  double discounted_rows = 0;
-
-  // The highest weights with which the next step stays within `limit`.
-  LabelWeights ChooseWeights(const FeedLimit& limit, const StepLabels& step) const;
-  // Requires that `weights` do not exceed those of ChooseWeights.
-  void AddStep(const FeedLimit& limit, const StepLabels& step, LabelWeights weights);
-  // This many rows of the limited label get their full weight, whatever their errors.
-  uint64_t CountAvailableRows(const FeedLimit& limit) const;
-  bool operator==(const FeedUsage&) const = default;
-};
+// The balance that admits the most rows.
+FeedBalance MakeMaxFeedBalance();
 
 }  // namespace neurocut::model

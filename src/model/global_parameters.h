@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "model/arithmetic.h"
-#include "model/feed_limit.h"
+#include "model/feed_discount.h"
 #include "model/regulation.h"
 #include "model/settings.h"
 

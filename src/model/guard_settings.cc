@@ -25,6 +25,17 @@ Status ValidateNames(std::string_view key, const std::vector<std::string>& names
   return OkStatus();
 }
 
+FeedBalance ReadFeedBalance(TomlReader& reader) {
+  const auto read_rows = [&reader](std::string_view path, double minimum) {
+    return reader.ReadNumber(path, minimum, kMaxLabelRunLimit).value_or(0);
+  };
+  return {.surplus_rows = read_rows("guards.feed_surplus_rows", -double{kMaxFeedLimitRows}),
+          .credit_rows = read_rows("guards.feed_credit_rows", 0),
+          .recent_rows = read_rows("guards.feed_recent_rows", 0),
+          .longest_run_rows = read_rows("guards.feed_longest_run_rows", 0),
+          .has_backlog = reader.ReadBoolean("guards.feed_has_backlog").value_or(false)};
+}
+
 }  // namespace
 
 GuardSettings ReadGuardSettings(TomlReader& reader) {
@@ -48,6 +59,7 @@ GuardSettings ReadGuardSettings(TomlReader& reader) {
   guards.initial_run.label = reader.ReadInteger("guards.run_label", 0, 1).value_or(0) != 0;
   guards.initial_run.row_count =
       reader.ReadInteger("guards.run_rows", 0, kMaxLabelRunLimit).value_or(0);
+  guards.initial_feed_balance = ReadFeedBalance(reader);
   return guards;
 }
 
@@ -80,6 +92,13 @@ std::string FormatGuardSettings(const GuardSettings& guards) {
   if (guards.initial_run.row_count != 0) {
     text += fmt::format("run_label = {:d}\nrun_rows = {}\n", guards.initial_run.label,
                         guards.initial_run.row_count);
+  }
+  if (const FeedBalance& balance = guards.initial_feed_balance; balance != FeedBalance()) {
+    text += fmt::format(
+        "feed_surplus_rows = {}\nfeed_credit_rows = {}\nfeed_recent_rows = {}\n"
+        "feed_longest_run_rows = {}\nfeed_has_backlog = {}\n",
+        balance.surplus_rows, balance.credit_rows, balance.recent_rows, balance.longest_run_rows,
+        balance.has_backlog);
   }
   return text.empty() ? text : "\n[guards]\n" + text;
 }

@@ -14,16 +14,17 @@ namespace neurocut::model {
 class TomlReader;
 struct ModelSettings;
 
-// The default refuses nothing.
+// A model without any limit gets derived ones; see runtime/guards.h.
 struct GuardSettings {
   LabelRunLimits run_limits{};
   FeedLimit feed_limit;
   // A scored transaction must have a value for each of these fields.
   std::vector<std::string> required_fields;
-  // An export sets these two: the required fields whose requirement an admin has suspended, and
-  // the run at the exported version.
+  // An export sets these three: the required fields whose requirement an admin has suspended,
+  // and the run and the balance at the exported version.
   std::vector<std::string> suspended_fields;
   LabelRun initial_run;
+  FeedBalance initial_feed_balance;
 
   bool operator==(const GuardSettings&) const = default;
 };

@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "model/arithmetic.h"
-#include "model/feed_limit.h"
+#include "model/feed_discount.h"
 #include "model/settings.h"
 
 namespace neurocut::model {

@@ -63,8 +63,9 @@ class Reference {
     arithmetic_version_ = arithmetic_version;
     initial_output_bias_rate_ = initial_output_bias_rate;
   }
-  // Later steps use `weights`, instead of those that the model's feed limit gives.
-  void SetLabelWeights(model::LabelWeights weights) { label_weights_ = weights; }
+  // Later steps use `weights`, which a record of cluster version 4 may have. With nullopt, they
+  // compute those that this version would have given them.
+  void SetLabelWeights(std::optional<model::LabelWeights> weights) { label_weights_ = weights; }
   // Advances to the next version. `batches` may be empty, and holds at most kMaxRowsPerStep rows.
   ReferenceStepResult ApplyStep(std::span<const model::LabelledRows> batches);
   // The same for batches that a cluster has acknowledged, with kMaxVisitLimit as the limit of a
@@ -116,7 +117,7 @@ class Reference {
   model::ModelSettings step_settings_ = network_.settings();
   uint32_t arithmetic_version_ = model::kArithmeticVersion;
   float initial_output_bias_rate_ = 0;
-  std::optional<model::LabelWeights> label_weights_;
+  std::optional<model::LabelWeights> label_weights_ = model::kFullLabelWeights;
   model::FeedUsage feed_usage_;
   std::vector<Worker> workers_;  // One for each thread.
   size_t shard_count_ = 0;       // Of the current step.

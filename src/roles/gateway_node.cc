@@ -11,7 +11,7 @@ namespace neurocut::roles {
 GatewayNode::GatewayNode(runtime::Environment& environment, const model::ModelSettings& settings,
                          wire::RecordId seen_record)
     : environment_(environment),
-      guards_(settings.guards),
+      settings_(settings),
       locator_(environment_.topology()),
       versions_(environment_, std::move(seen_record)),
       graph_(settings, environment_.topology().assignment),
@@ -99,7 +99,7 @@ void GatewayNode::Score(runtime::ScoreRequest request,
                            std::move(on_reply)](StatusOr<runtime::ScoreReply> reply) mutable {
     if (reply.ok()) {
       Status status =
-          scoring::CheckAbsentFields(guards_, *versions_.snapshot().record, absent_fields);
+          scoring::CheckAbsentFields(settings_.guards, *versions_.snapshot().record, absent_fields);
       if (!status.ok()) return on_reply(std::move(status));
     }
     on_reply(std::move(reply));
@@ -112,7 +112,7 @@ void GatewayNode::GetStatus(runtime::ReplyHandler<runtime::StatusReply> on_reply
                                 std::move(on_reply)](StatusOr<runtime::StatusReply> reply) mutable {
     if (reply.ok() && reply->current) {
       reply->unreachable_partition = partitions_.FindUnreachablePartition();
-      reply->guards = runtime::MakeGuardReport(guards_, *versions_.snapshot().record);
+      reply->guards = runtime::MakeGuardReport(settings_, *versions_.snapshot().record);
     }
     if (const runtime::Topology& topology = environment_.topology();
         topology.configuration_number !=

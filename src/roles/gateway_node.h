@@ -79,7 +79,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   void ReportTrafficIfDue();
 
   dataflow::FailureDetector environment_;  // Every part must use it, and not the base environment.
-  const model::GuardSettings& guards_;
+  const model::ModelSettings& settings_;
   replication::CoordinatorLocator locator_;
   replication::VersionReader versions_;
   const plan::StageGraph graph_;

@@ -96,6 +96,7 @@ struct TrainRequest {
   std::optional<uint64_t> last_sequence;
   std::optional<uint64_t> no_rollback_after;
   std::vector<float> weights;  // As in wire::Batch.
+  bool is_complete = false;    // See wire::LabelRunSummary.
 };
 
 struct TrainReply {

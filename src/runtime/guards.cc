@@ -1,11 +1,54 @@
 #include "runtime/guards.h"
 
 #include <algorithm>
+#include <optional>
+
+#include "runtime/cluster_version.h"
 
 namespace neurocut::runtime {
 namespace {
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+
+// Limits are derived once this many positive rows are learned, at up to this base rate.
+constexpr double kMinLearnedPositiveRows = 100;
+constexpr double kMaxLearnedBaseRate = 0.1;
+// An attack raises the base rate, and its end must not exceed the derived limit.
+constexpr uint64_t kMinDerivedNegativeRun = 20'000;
+
+// The learned negative rows for each positive one, without the present run.
+std::optional<double> FindLearnedRowRatio(const model::ModelSettings& settings,
+                                          const wire::Record& record) {
+  if (!settings.has_base_rate_bias) return std::nullopt;
+  const double base_rate = model::ComputeScore(record.output_bias());
+  const double row_count = record.output_bias_square_sum();
+  const double positive_count = base_rate * row_count;
+  if (positive_count < kMinLearnedPositiveRows || base_rate > kMaxLearnedBaseRate) {
+    return std::nullopt;
+  }
+  const wire::LabelRun& run = record.label_run();
+  const double run_row_count = run.label() ? 0 : static_cast<double>(run.row_count());
+  return std::max(1.0, (row_count - positive_count - run_row_count) / positive_count);
+}
+
+bool HasLimits(const model::GuardSettings& settings) {
+  return settings.run_limits != model::LabelRunLimits{} ||
+         settings.feed_limit != model::FeedLimit();
+}
+
+model::LabelRunLimits GetConfiguredRunLimits(const model::GuardSettings& settings,
+                                             const wire::Record& record) {
+  if (!record.has_guards()) return settings.run_limits;
+  return {record.guards().max_negative_run(), record.guards().max_positive_run()};
+}
+
+model::FeedLimit GetConfiguredFeedLimit(const model::GuardSettings& settings,
+                                        const wire::Record& record) {
+  if (!record.guards().has_feed_interval_rows()) return settings.feed_limit;
+  return {.label = settings.feed_limit.label,
+          .burst_rows = record.guards().feed_burst_rows(),
+          .interval_rows = record.guards().feed_interval_rows()};
+}
 
 Status ChangeRunLimits(const wire::AdminRequest& request, model::LabelRunLimits& limits) {
   if (!request.has_max_negative_run() && !request.has_max_positive_run() &&
@@ -48,6 +91,24 @@ wire::LabelRun MakeLabelRunMessage(model::LabelRun run) {
   return message;
 }
 
+model::FeedBalance ReadFeedBalance(const wire::FeedBalance& message) {
+  return {.surplus_rows = message.surplus_rows(),
+          .credit_rows = message.credit_rows(),
+          .recent_rows = message.recent_rows(),
+          .longest_run_rows = message.longest_run_rows(),
+          .has_backlog = message.has_backlog()};
+}
+
+void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance) {
+  if (balance == model::FeedBalance()) return record.clear_feed_balance();
+  wire::FeedBalance& message = *record.mutable_feed_balance();
+  message.set_surplus_rows(balance.surplus_rows);
+  message.set_credit_rows(balance.credit_rows);
+  message.set_recent_rows(balance.recent_rows);
+  message.set_longest_run_rows(balance.longest_run_rows);
+  message.set_has_backlog(balance.has_backlog);
+}
+
 model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message) {
   return {.excess_error = message.excess_error(),
           .missing_error = message.missing_error(),
@@ -77,17 +138,43 @@ void SetLabelWeights(wire::Record& record, model::LabelWeights weights) {
   record.mutable_label_weights()->set_positive(weights[1]);
 }
 
-model::LabelRunLimits GetRunLimits(const model::GuardSettings& settings,
-                                   const wire::Record& record) {
-  if (!record.has_guards()) return settings.run_limits;
-  return {record.guards().max_negative_run(), record.guards().max_positive_run()};
+void CopyGuardState(const wire::Record& source, wire::Record& target) {
+  target.clear_label_run();
+  target.clear_feed_usage();
+  if (source.has_label_run()) *target.mutable_label_run() = source.label_run();
+  if (source.has_feed_usage()) *target.mutable_feed_usage() = source.feed_usage();
+  SetFeedBalance(target, ReadFeedBalance(source.feed_balance()));
 }
 
-model::FeedLimit GetFeedLimit(const model::GuardSettings& settings, const wire::Record& record) {
-  if (!record.guards().has_feed_interval_rows()) return settings.feed_limit;
-  return {.label = settings.feed_limit.label,
-          .burst_rows = record.guards().feed_burst_rows(),
-          .interval_rows = record.guards().feed_interval_rows()};
+model::LabelRunLimits GetRunLimits(const model::ModelSettings& settings,
+                                   const wire::Record& record) {
+  const std::optional<double> row_ratio = FindLearnedRowRatio(settings, record);
+  if (!row_ratio || HasLimits(settings.guards) || record.has_guards()) {
+    return GetConfiguredRunLimits(settings.guards, record);
+  }
+  return {std::max(kMinDerivedNegativeRun,
+                   static_cast<uint64_t>(model::kRareLabelRunLimit * *row_ratio)),
+          model::kRareLabelRunLimit};
+}
+
+model::FeedLimit GetFeedLimit(const model::ModelSettings& settings, const wire::Record& record) {
+  model::FeedLimit limit = GetConfiguredFeedLimit(settings.guards, record);
+  const std::optional<double> row_ratio = FindLearnedRowRatio(settings, record);
+  if (!row_ratio || !limit.label || limit.interval_rows != model::FeedLimit().interval_rows) {
+    return limit;
+  }
+  limit.interval_rows = std::min(static_cast<uint64_t>(model::kRowsPerFeedInterval * *row_ratio),
+                                 model::kMaxFeedLimitRows);
+  if (!HasLimits(settings.guards) && !record.guards().has_feed_burst_rows()) {
+    limit.burst_rows = model::kMinFeedBurstRows;
+  }
+  return limit;
+}
+
+model::FeedLimit GetDiscountLimit(const model::GuardSettings& settings,
+                                  const wire::Record& record) {
+  if (GetClusterVersion(record) >= kClusterVersion5) return {};
+  return GetConfiguredFeedLimit(settings, record);
 }
 
 bool IsFieldSuspended(const model::GuardSettings& settings, const wire::Record& record,
@@ -102,20 +189,28 @@ bool IsFieldSuspended(const model::GuardSettings& settings, const wire::Record& 
          (static_cast<uint8_t>(bits[required_index / 8]) >> required_index % 8 & 1) != 0;
 }
 
-wire::GuardReport MakeGuardReport(const model::GuardSettings& settings,
+wire::GuardReport MakeGuardReport(const model::ModelSettings& model_settings,
                                   const wire::Record& record) {
+  const model::GuardSettings& settings = model_settings.guards;
   wire::GuardReport report;
   *report.mutable_label_run() = record.label_run();
-  const model::LabelRunLimits limits = GetRunLimits(settings, record);
+  const model::LabelRunLimits limits = GetRunLimits(model_settings, record);
   report.set_max_negative_run(limits[0]);
   report.set_max_positive_run(limits[1]);
   report.set_model_max_negative_run(settings.run_limits[0]);
   report.set_model_max_positive_run(settings.run_limits[1]);
-  const model::FeedLimit feed_limit = GetFeedLimit(settings, record);
+  const model::FeedLimit feed_limit = GetFeedLimit(model_settings, record);
   report.set_feed_label(feed_limit.label);
   report.set_feed_burst_rows(feed_limit.burst_rows);
   report.set_feed_interval_rows(feed_limit.interval_rows);
-  report.set_feed_available_rows(ReadFeedUsage(record.feed_usage()).CountAvailableRows(feed_limit));
+  const model::FeedBalance balance = ReadFeedBalance(record.feed_balance());
+  if (feed_limit.burst_rows != 0) {
+    report.set_feed_available_rows(static_cast<uint64_t>(balance.CountAvailableRows(feed_limit)));
+    report.set_feed_has_backlog(balance.has_backlog);
+  }
+  report.set_feed_max_common_run(
+      balance.ComputeMaxCommonRun(feed_limit, limits[!feed_limit.label]));
+  report.set_feed_lowers_weights(GetDiscountLimit(settings, record).burst_rows != 0);
   report.set_feed_discounted_rows(static_cast<uint64_t>(record.feed_usage().discounted_rows()));
   report.set_model_feed_burst_rows(settings.feed_limit.burst_rows);
   for (uint32_t index = 0; const std::string& name : settings.required_fields) {
@@ -127,25 +222,34 @@ wire::GuardReport MakeGuardReport(const model::GuardSettings& settings,
 
 model::GuardSettings ExportGuardSettings(const model::GuardSettings& settings,
                                          const wire::Record& record) {
-  const wire::GuardReport report = MakeGuardReport(settings, record);
-  model::GuardSettings exported{
-      .run_limits = GetRunLimits(settings, record),
-      .feed_limit = GetFeedLimit(settings, record),
-      .required_fields = settings.required_fields,
-      .suspended_fields = {report.suspended_fields().begin(), report.suspended_fields().end()}};
+  model::GuardSettings exported{.run_limits = GetConfiguredRunLimits(settings, record),
+                                .feed_limit = GetConfiguredFeedLimit(settings, record),
+                                .required_fields = settings.required_fields};
+  for (uint32_t index = 0; const std::string& name : settings.required_fields) {
+    if (IsFieldSuspended(settings, record, index++)) exported.suspended_fields.push_back(name);
+  }
   // The export of a model without limits gets no [guards] table.
   if (exported.run_limits != model::LabelRunLimits{}) {
     exported.initial_run = ReadLabelRun(record.label_run());
   }
+  // A release without cluster version 5 cannot read the balance.
+  if (exported.feed_limit.burst_rows != 0 && GetClusterVersion(record) >= kClusterVersion5) {
+    exported.initial_feed_balance = ReadFeedBalance(record.feed_balance());
+  }
   return exported;
 }
 
-StatusOr<wire::Guards> ChangeGuards(const model::GuardSettings& settings,
+StatusOr<wire::Guards> ChangeGuards(const model::ModelSettings& model_settings,
                                     const wire::Record& record, const wire::AdminRequest& request) {
+  const model::GuardSettings& settings = model_settings.guards;
   const std::vector<std::string>& names = settings.required_fields;
   const bool changes_fields = request.kind() != wire::AdminRequest::SET_RUN_LIMITS;
-  model::LabelRunLimits limits = GetRunLimits(settings, record);
-  model::FeedLimit feed_limit = GetFeedLimit(settings, record);
+  model::LabelRunLimits limits = GetRunLimits(model_settings, record);
+  // A derived feed limit stays derived unless the request changes it. Cluster version 4 would lower
+  // weights by a stored one.
+  const bool changes_feed_limit = request.has_feed_burst_rows() || request.has_feed_interval_rows();
+  model::FeedLimit feed_limit = changes_feed_limit ? GetFeedLimit(model_settings, record)
+                                                   : GetConfiguredFeedLimit(settings, record);
   if (!changes_fields) {
     RETURN_IF_ERROR(ChangeRunLimits(request, limits));
     RETURN_IF_ERROR(ChangeFeedLimit(request, feed_limit));
@@ -157,8 +261,10 @@ StatusOr<wire::Guards> ChangeGuards(const model::GuardSettings& settings,
   wire::Guards guards;
   guards.set_max_negative_run(limits[0]);
   guards.set_max_positive_run(limits[1]);
-  guards.set_feed_burst_rows(feed_limit.burst_rows);
-  guards.set_feed_interval_rows(feed_limit.interval_rows);
+  if (changes_feed_limit || record.guards().has_feed_interval_rows()) {
+    guards.set_feed_burst_rows(feed_limit.burst_rows);
+    guards.set_feed_interval_rows(feed_limit.interval_rows);
+  }
   std::string& bits = *guards.mutable_suspended_fields();
   for (uint32_t index = 0; index < names.size(); ++index) {
     const bool is_selected =

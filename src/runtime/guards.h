@@ -5,7 +5,8 @@
 #include <cstdint>
 
 #include "base/status.h"
-#include "model/guard_settings.h"
+#include "model/feed_discount.h"
+#include "model/settings.h"
 #include "wire/log.pb.h"
 #include "wire/status.pb.h"
 
@@ -13,19 +14,29 @@ namespace neurocut::runtime {
 
 model::LabelRun ReadLabelRun(const wire::LabelRun& message);
 wire::LabelRun MakeLabelRunMessage(model::LabelRun run);
+model::FeedBalance ReadFeedBalance(const wire::FeedBalance& message);
+void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance);
 model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message);
 wire::FeedUsage MakeFeedUsageMessage(const model::FeedUsage& usage);
 model::LabelWeights GetLabelWeights(const wire::Record& record);
 void SetLabelWeights(wire::Record& record, model::LabelWeights weights);
+// Replaces the fields in which the guards describe the learned rows.
+void CopyGuardState(const wire::Record& source, wire::Record& target);
 
 // In these functions, `settings` must be those of the cluster that has committed `record`.
-model::LabelRunLimits GetRunLimits(const model::GuardSettings& settings,
+//
+// If neither the model nor an admin has set a limit, these two derive it from the base rate, once
+// the model has learned that positive rows are rare.
+model::LabelRunLimits GetRunLimits(const model::ModelSettings& settings,
                                    const wire::Record& record);
-model::FeedLimit GetFeedLimit(const model::GuardSettings& settings, const wire::Record& record);
+model::FeedLimit GetFeedLimit(const model::ModelSettings& settings, const wire::Record& record);
+// The limit of model/feed_discount.h for the step after `record`. It has no burst_rows from cluster
+// version 5 on.
+model::FeedLimit GetDiscountLimit(const model::GuardSettings& settings, const wire::Record& record);
 // `required_index` is an index of settings.required_fields.
 bool IsFieldSuspended(const model::GuardSettings& settings, const wire::Record& record,
                       uint32_t required_index);
-wire::GuardReport MakeGuardReport(const model::GuardSettings& settings, const wire::Record& record);
+wire::GuardReport MakeGuardReport(const model::ModelSettings& settings, const wire::Record& record);
 // The settings of a cluster that continues from `record`.
 model::GuardSettings ExportGuardSettings(const model::GuardSettings& settings,
                                          const wire::Record& record);
@@ -33,7 +44,7 @@ model::GuardSettings ExportGuardSettings(const model::GuardSettings& settings,
 // Returns the guards after `request`, which is a SET_RUN_LIMITS, SUSPEND_REQUIRED_FIELDS or
 // RESTORE_REQUIRED_FIELDS. Fails with kInvalidArgument if it has no limit or one above
 // kMaxLabelRunLimit or kMaxFeedLimitRows, or selects no required field.
-StatusOr<wire::Guards> ChangeGuards(const model::GuardSettings& settings,
+StatusOr<wire::Guards> ChangeGuards(const model::ModelSettings& settings,
                                     const wire::Record& record, const wire::AdminRequest& request);
 
 }  // namespace neurocut::runtime

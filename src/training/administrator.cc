@@ -25,8 +25,7 @@ wire::Record MakeSnapshotRecord(const wire::Record& record) {
   snapshot.set_digest(record.digest());
   runtime::SetGlobalParameters(snapshot, runtime::GetGlobalParameters(record));
   snapshot.set_applied_rows(record.applied_rows());
-  if (record.has_label_run()) *snapshot.mutable_label_run() = record.label_run();
-  if (record.has_feed_usage()) *snapshot.mutable_feed_usage() = record.feed_usage();
+  runtime::CopyGuardState(record, snapshot);
   return snapshot;
 }
 
@@ -69,10 +68,7 @@ void Administrator::UpdatePauses() {
 }
 
 void Administrator::UpdateRunLimits(const wire::Record& head) {
-  parts_.batches.UpdateLabelRuns({runtime::GetRunLimits(parts_.settings.guards, head),
-                                  runtime::ReadLabelRun(head.label_run()),
-                                  runtime::GetFeedLimit(parts_.settings.guards, head),
-                                  runtime::ReadFeedUsage(head.feed_usage())});
+  parts_.batches.UpdateLabelRuns(LabelRunAdmission(parts_.settings, head));
 }
 
 bool Administrator::HaveServersReported() const {
@@ -350,8 +346,7 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
     case Request::SET_RUN_LIMITS:
     case Request::SUSPEND_REQUIRED_FIELDS:
     case Request::RESTORE_REQUIRED_FIELDS: {
-      ASSIGN_OR_RETURN(wire::Guards guards,
-                       runtime::ChangeGuards(parts_.settings.guards, head, request));
+      ASSIGN_OR_RETURN(wire::Guards guards, runtime::ChangeGuards(parts_.settings, head, request));
       *record.mutable_guards() = std::move(guards);
       return OkStatus();
     }
@@ -402,8 +397,7 @@ Status Administrator::FillRollbackRecord(model::Digest partition_digest_sum,
                      "the servers prepared digest {:016x}, but snapshot {} has {:016x}",
                      record.digest(), snapshot.version(), snapshot.digest());
   }
-  *record.mutable_label_run() = snapshot.label_run();
-  *record.mutable_feed_usage() = snapshot.feed_usage();
+  runtime::CopyGuardState(snapshot, record);
   // No replay then crosses the rollback.
   record.mutable_checkpoint()->set_version(record.version());
   *record.mutable_checkpoint()->mutable_state() = snapshot.state();
@@ -462,7 +456,7 @@ std::optional<wire::AdminReply> Administrator::MakeReply(const Request& request,
     }
   }
   *reply.mutable_rates() = runtime::GetRates(parts_.settings, head);
-  *reply.mutable_guards() = runtime::MakeGuardReport(parts_.settings.guards, head);
+  *reply.mutable_guards() = runtime::MakeGuardReport(parts_.settings, head);
   reply.set_cluster_version(runtime::GetClusterVersion(head));
   reply.set_snapshot_budget_bytes(snapshots_.GetBudgetBytes());
   return reply;

@@ -125,6 +125,7 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   entry.submission.set_returns_logits(request.return_logits);
   entry.submission.set_max_step_rows(request.max_step_rows);
   *entry.submission.mutable_label_runs() = SummarizeLabels(request.labels, request.weights);
+  entry.submission.mutable_label_runs()->set_is_complete(request.is_complete);
   wire::Batch& batch = entry.batch;
   entry.byte_count = byte_count;
   byte_count_ += byte_count;

@@ -282,8 +282,7 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
                found != quarantines_.end()) {
       Reject(unassigned_answers_, batch, wire::Outcome::FAILED, found->second.reason);
     } else if (!label_runs.CheckBatch(entry).ok()) {
-      entry.first_hold_time = entry.first_hold_time.value_or(now);
-      held_batches_.push_back(std::move(entry));
+      HoldBatch(std::move(entry));
     } else if (IsThrottled(batch.producer_id()) &&
                // NOLINTNEXTLINE(bugprone-branch-clone): a throttled batch must not be admitted.
                !throttled_producers.insert(batch.producer_id()).second) {
@@ -307,6 +306,11 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
   failed_batch_count_ =
       waiting_.empty() ? 0 : failed_batch_count_ - std::min(failed_batch_count_, taken.size());
   return taken;
+}
+
+void BatchQueue::HoldBatch(LoggedBatch batch) {
+  batch.first_hold_time = batch.first_hold_time.value_or(environment_.GetTime());
+  held_batches_.push_back(std::move(batch));
 }
 
 void BatchQueue::UpdateLabelRuns(LabelRunAdmission label_runs) {

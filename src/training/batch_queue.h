@@ -51,6 +51,12 @@ class BatchQueue {
   // back for up to kMaxLabelRunDelay, so that a concurrent feed of the other label can end the run.
   // It is refused only for its own rows and committed ones, never for those of a running step.
   void UpdateLabelRuns(LabelRunAdmission label_runs);
+  // Returns the ascending indices of the taken `batches` that exceed a limit without the rejected
+  // ones. HoldBatch takes each of them back.
+  std::vector<size_t> FindExcessBatches(std::span<const LoggedBatch> batches) const {
+    return label_runs_.FindExcessBatches(batches);
+  }
+  void HoldBatch(LoggedBatch batch);
 
   // While `max_waiting_size` or more standard rows are waiting, it refuses the batches that would
   // give their producer more than an equal share. For 2 s after the queue was empty, that limit is

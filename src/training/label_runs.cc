@@ -13,6 +13,15 @@ model::LabelRowCounts GetRowCounts(const LoggedBatch& batch) {
   return {batch.label_runs.negative_row_count(), batch.label_runs.positive_row_count()};
 }
 
+// Returns the run that `run` makes with the first rows of a batch.
+model::LabelRun JoinFirstRun(model::LabelRun run, const wire::LabelRunSummary& runs) {
+  run.AppendRows(runs.first_run().label(), runs.first_run().row_count());
+  return run;
+}
+
+constexpr std::string_view kDeclarationAdvice =
+    "If these rows are the complete traffic, resend them with \"complete\": true";
+
 }  // namespace
 
 wire::LabelRunSummary SummarizeLabels(std::string_view labels, std::span<const float> weights) {
@@ -36,65 +45,104 @@ wire::LabelRunSummary SummarizeLabels(std::string_view labels, std::span<const f
   return summary;
 }
 
-model::LabelRun ExtendLabelRun(model::LabelRun run, std::span<const LoggedBatch> batches) {
-  for (const LoggedBatch& batch : batches) {
-    const wire::LabelRunSummary& runs = batch.label_runs;
-    if (!batch.rejection.empty() || !runs.has_first_run()) continue;
-    run.AppendRows(runs.first_run().label(), runs.first_run().row_count());
-    if (runs.has_last_run()) run = runtime::ReadLabelRun(runs.last_run());
-  }
-  return run;
-}
+LabelRunAdmission::LabelRunAdmission(const model::ModelSettings& settings, const wire::Record& base)
+    : LabelRunAdmission(
+          runtime::GetRunLimits(settings, base), runtime::ReadLabelRun(base.label_run()),
+          runtime::GetFeedLimit(settings, base), runtime::ReadFeedBalance(base.feed_balance())) {}
 
 bool LabelRunAdmission::IsNeverAdmitted(const LoggedBatch& batch) const {
-  const model::FeedUsage usage{.excess_error = -static_cast<double>(model::kMaxFeedCreditRows)};
-  return !LabelRunAdmission(limits_, {}, feed_limit_, usage).CheckBatch(batch).ok();
+  // A backlog is repaid only at the usual rate of the rarer label.
+  const model::FeedBalance balance =
+      feed_balance_.has_backlog && feed_limit_.CountSurplusRows(GetRowCounts(batch)) > 0
+          ? feed_balance_
+          : model::MakeMaxFeedBalance();
+  return !LabelRunAdmission(limits_, {}, feed_limit_, balance).CheckBatch(batch).ok();
 }
 
 void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
-  run_ = ExtendLabelRun(run_, {&batch, 1});
-  const model::LabelRowCounts row_counts = GetRowCounts(batch);
-  if (model::IsExcessiveFeed(row_counts, feed_limit_.label, 0)) {
-    available_feed_rows_ -= std::min(available_feed_rows_, row_counts[feed_limit_.label]);
+  const wire::LabelRunSummary& runs = batch.label_runs;
+  if (!batch.rejection.empty() || !runs.has_first_run()) return;
+  const bool rare_label = feed_limit_.label;
+  const model::LabelRun joined_run = JoinFirstRun(run_, runs);
+  // A run that still lasts may be a feed without the rarer label, so it is no evidence yet.
+  if (runs.has_last_run() || joined_run.label == rare_label || runs.is_complete()) {
+    for (const model::LabelRun run : {run_, joined_run}) {
+      if (run.label != rare_label) feed_balance_.AddCommonRun(run.row_count);
+    }
+    feed_balance_.AddCommonRun(rare_label ? runs.longest_negative_run()
+                                          : runs.longest_positive_run());
   }
+  feed_balance_.AddRows(feed_limit_, GetRowCounts(batch),
+                        runs.is_complete() || batch.header.has_file_rows());
+  run_ = runs.has_last_run() ? runtime::ReadLabelRun(runs.last_run()) : joined_run;
+  // Other producers must not be refused for a run that was declared to be real.
+  if (runs.is_complete()) run_ = {};
+}
+
+std::vector<size_t> LabelRunAdmission::FindExcessBatches(
+    std::span<const LoggedBatch> batches) const {
+  std::vector<size_t> indices;
+  if (std::ranges::all_of(batches, &std::string::empty, &LoggedBatch::rejection)) return indices;
+  LabelRunAdmission admission = *this;
+  for (size_t index = 0; index < batches.size(); ++index) {
+    if (batches[index].rejection.empty() && !admission.CheckBatch(batches[index]).ok()) {
+      indices.push_back(index);
+    } else {
+      admission.AddBatch(batches[index]);
+    }
+  }
+  return indices;
 }
 
 Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
   const wire::LabelRunSummary& runs = batch.label_runs;
-  // A refusal would block a stream for ever, because it cannot reorder its rows. Its batches still
-  // extend the run, and so raise the alert NeurocutLabelRunExceeded.
-  if (!runs.has_first_run() || batch.header.has_last_sequence()) return OkStatus();
-  model::LabelRun joined_run = run_;
-  joined_run.AppendRows(runs.first_run().label(), runs.first_run().row_count());
-  for (const model::LabelRun run : {joined_run, model::LabelRun{false, runs.longest_negative_run()},
-                                    model::LabelRun{true, runs.longest_positive_run()}}) {
+  if (!runs.has_first_run() || runs.is_complete()) return OkStatus();
+  for (const model::LabelRun run :
+       {JoinFirstRun(run_, runs), model::LabelRun{false, runs.longest_negative_run()},
+        model::LabelRun{true, runs.longest_positive_run()}}) {
     if (!run.Exceeds(limits_)) continue;
     return MakeError(
         StatusCode::kAlreadyExists,
         "with this batch the cluster would learn {1} {0} rows in a row, which would bias every "
         "score; the limit is {2}, and nothing was applied. Send these rows mixed with {3} ones, or "
-        "lift the limit with `neurocut guards set --max-{0}-run 0` (admin action set_run_limits)",
+        "lift the limit with `neurocut guards set --max-{0}-run 0` (admin action set_run_limits). "
+        "{4}",
         model::kLabelNames[run.label], run.row_count, limits_[run.label],
-        model::kLabelNames[!run.label]);
+        model::kLabelNames[!run.label], kDeclarationAdvice);
   }
-  // `train` has checked the order of its whole file, of which one batch may be an attack wave.
+  // `train` has checked its whole file, of which one batch may be an attack wave or a quiet hour.
   return batch.header.has_file_rows() ? OkStatus() : CheckFeedLimit(batch);
 }
 
 Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
+  const bool rare_label = feed_limit_.label;
   const model::LabelRowCounts row_counts = GetRowCounts(batch);
-  if (feed_limit_.burst_rows == 0 ||
-      !model::IsExcessiveFeed(row_counts, feed_limit_.label, available_feed_rows_)) {
+  if (!feed_balance_.AdmitsRows(feed_limit_, row_counts)) {
+    return MakeError(
+        StatusCode::kAlreadyExists,
+        "this batch has {2} {0} and {3} {1} rows, like a backlog of {0} rows, which would bias "
+        "every score; nothing was applied. The cluster takes only a short burst of such rows; now "
+        "it takes {4}. Send both labels in the order of the events, or resend after more {1} rows, "
+        "or lift the limit with `neurocut guards set --feed-burst-rows 0` (admin action "
+        "set_run_limits). {5}",
+        model::kLabelNames[rare_label], model::kLabelNames[!rare_label], row_counts[rare_label],
+        row_counts[!rare_label],
+        static_cast<uint64_t>(feed_balance_.CountAvailableRows(feed_limit_)), kDeclarationAdvice);
+  }
+  const model::LabelRun run = JoinFirstRun(run_, batch.label_runs);
+  const uint64_t max_run = feed_balance_.ComputeMaxCommonRun(feed_limit_, limits_[!rare_label]);
+  if (batch.label_runs.has_last_run() || run.label == rare_label || max_run == 0 ||
+      run.row_count <= max_run) {
     return OkStatus();
   }
   return MakeError(
       StatusCode::kAlreadyExists,
-      "this batch has {2} {0} rows with too few {1} ones, which would bias every score; nothing "
-      "was applied. The cluster takes about {3} such rows beyond those that its scores predict; "
-      "now it takes {4}. Send both labels in each batch, or resend after more {1} rows, or change "
-      "the limit with `neurocut guards set --feed-burst-rows N` (admin action set_run_limits)",
-      model::kLabelNames[feed_limit_.label], model::kLabelNames[!feed_limit_.label],
-      row_counts[feed_limit_.label], feed_limit_.burst_rows, available_feed_rows_);
+      "with this batch the cluster would learn {2} {1} rows without a {0} one, where about {3:.0f} "
+      "are usual. If {0} labels are missing, that would bias every score; the limit is {4}, and "
+      "nothing was applied. Send the {0} rows of that period, or lift the limit with `neurocut "
+      "guards set --max-{1}-run 0` (admin action set_run_limits). {5}",
+      model::kLabelNames[rare_label], model::kLabelNames[!rare_label], run.row_count,
+      static_cast<double>(run.row_count) * feed_limit_.GetUsualOdds(), max_run, kDeclarationAdvice);
 }
 
 }  // namespace neurocut::training

@@ -1,6 +1,7 @@
 #include "training/open_step.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace neurocut::training {
@@ -15,6 +16,18 @@ void OpenStep::TakeBatches(uint64_t max_size) {
   batches_ = queue_.TakeBatches(max_size);
   segments_ = ListSegments(batches_);
   label_weights_ = model::kFullLabelWeights;
+}
+
+bool OpenStep::HoldExcessBatches() {
+  const std::vector<size_t> indices = queue_.FindExcessBatches(batches_);
+  if (indices.empty()) return false;
+  attempts_.DiscardAttempt();
+  for (const size_t index : indices | std::views::reverse) {
+    queue_.HoldBatch(std::move(batches_[index]));
+    batches_.erase(batches_.begin() + static_cast<ptrdiff_t>(index));
+  }
+  segments_ = ListSegments(batches_);
+  return true;
 }
 
 void OpenStep::AnswerBatches() {

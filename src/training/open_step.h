@@ -27,7 +27,7 @@ class OpenStep {
   // Of the last step, also an empty one. kDistantPast if that was withdrawn.
   TimePoint start_time() const { return start_time_; }
   void set_start_time(TimePoint time) { start_time_ = time; }
-  // Full weights, until an attempt shows that the step would exceed the feed limit.
+  // Full weights, until an attempt shows that the step would exceed runtime::GetDiscountLimit.
   model::LabelWeights label_weights() const { return label_weights_; }
   void set_label_weights(model::LabelWeights weights) { label_weights_ = weights; }
   // Whether the step cannot be split, or would be split without knowing which batch is the large
@@ -36,6 +36,9 @@ class OpenStep {
 
   // Requires empty(). `max_size` is in standard rows.
   void TakeBatches(uint64_t max_size);
+  // Call it after the passes. A batch that they have rejected ends no run of labels, so later ones
+  // may now exceed a limit. If so, it discards the attempt, removes those, and returns true.
+  bool HoldExcessBatches();
   // Both end the step. No attempt may be using the batches.
   void AnswerBatches();
   void ReturnBatches();

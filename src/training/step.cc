@@ -68,6 +68,7 @@ wire::Record MakeFirstRecord(const model::ModelSettings& settings,
   if (const model::LabelRun run = settings.guards.initial_run; run.row_count != 0) {
     *record.mutable_label_run() = runtime::MakeLabelRunMessage(run);
   }
+  runtime::SetFeedBalance(record, settings.guards.initial_feed_balance);
   *record.mutable_state() = runtime::MakeInitialState(settings);
   record.set_digest(partition_digest_sum + model::ComputeDigest(parameters));
   runtime::SetGlobalParameters(record, parameters);
@@ -97,10 +98,12 @@ Status FillRecord(const model::ModelSettings& settings, const wire::Record& base
   runtime::SetGlobalParameters(record, parameters);
   record.set_digest(result.digest + model::ComputeDigest(parameters));
   record.set_applied_rows(base.applied_rows() + result.summary.totals.row_count);
-  *record.mutable_label_run() = runtime::MakeLabelRunMessage(
-      ExtendLabelRun(runtime::ReadLabelRun(base.label_run()), batches));
+  LabelRunAdmission labels(settings, base);
+  for (const LoggedBatch& batch : batches) labels.AddBatch(batch);
+  *record.mutable_label_run() = runtime::MakeLabelRunMessage(labels.run());
+  runtime::SetFeedBalance(record, labels.feed_balance());
   model::FeedUsage feed_usage = runtime::ReadFeedUsage(base.feed_usage());
-  feed_usage.AddStep(runtime::GetFeedLimit(settings.guards, base), result.summary.SumLabels(),
+  feed_usage.AddStep(runtime::GetDiscountLimit(settings.guards, base), result.summary.SumLabels(),
                      runtime::GetLabelWeights(record));
   record.clear_feed_usage();
   if (feed_usage != model::FeedUsage()) {

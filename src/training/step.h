@@ -10,7 +10,7 @@
 
 #include "base/status.h"
 #include "base/time.h"
-#include "model/feed_limit.h"
+#include "model/feed_discount.h"
 #include "model/global_parameters.h"
 #include "runtime/identifiers.h"
 #include "wire/submissions.pb.h"

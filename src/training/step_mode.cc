@@ -97,12 +97,14 @@ TimePoint StepMode::AdvanceOpenStep() {
   return attempts.attempt().phase() == Phase::kPrepared ? CommitStepIfStored() : KeepVersionFresh();
 }
 
-// Only the passes tell the errors, and so the weights that the feed limit allows. The errors do not
-// depend on the weights, so the second attempt is within the limit.
 void StepMode::FinishPasses() {
+  if (parts_.step.HoldExcessBatches()) return;
+  // Only the passes tell the errors, and so the weights of cluster version 4. The errors do not
+  // depend on the weights, so the second attempt is within the limit.
   const model::GuardSettings& guards = parts_.settings.guards;
   const wire::Record& head = parts_.committer.head();
-  if (const model::FeedLimit limit = runtime::GetFeedLimit(guards, head); limit.burst_rows != 0) {
+  if (const model::FeedLimit limit = runtime::GetDiscountLimit(guards, head);
+      limit.burst_rows != 0) {
     const model::LabelWeights weights =
         runtime::ReadFeedUsage(head.feed_usage())
             .ChooseWeights(limit, parts_.attempts.attempt().passes().MakeCut().summary.SumLabels());

@@ -183,8 +183,7 @@ TEST_P(LongBatchTest, ActiveNeuronsCountTowardTheWorkBudget) {
   EXPECT_EQ(GetAppliedRowCount(), 100);
 }
 
-// The applied batches stay within the feed limit, because the reference does not have it.
-TEST_P(LongBatchTest, BatchOverTheWorkLimitDoesNotRefillTheBucket) {
+TEST_P(LongBatchTest, BatchOverTheWorkLimitDoesNotChangeTheFeedBalance) {
   StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/100),
                {.steps = {.max_batch_visit_count = 100'000}});
   AdminClient admin(*run_);
@@ -192,21 +191,21 @@ TEST_P(LongBatchTest, BatchOverTheWorkLimitDoesNotRefillTheBucket) {
   request.set_feed_burst_rows(8);
   request.set_feed_interval_rows(400);
   admin.Commit(request);
-  const auto get_usage = [&] {
-    return runtime::ReadFeedUsage(run_->cluster.decision().record().feed_usage());
+  const auto get_balance = [&] {
+    return runtime::ReadFeedBalance(run_->cluster.decision().record().feed_balance());
   };
-  const auto send_negative_rows = [&](uint32_t row_count) {
+  const auto send_rows = [&](uint32_t row_count, char label) {
     runtime::TrainRequest batch = MakeBatch(row_count);
-    batch.labels.assign(row_count, '\0');
+    batch.labels.assign(row_count, label);
     return SendBatches({batch});
   };
-  SendBatches({MakeBatch(6)});
-  const model::FeedUsage usage = get_usage();
-  ASSERT_GT(usage.excess_error, 0);
-  EXPECT_EQ(send_negative_rows(2000).rejected_batch_count, 1);
-  EXPECT_EQ(get_usage(), usage);
-  EXPECT_EQ(send_negative_rows(2).acknowledged_batch_count, 1);
-  EXPECT_LT(get_usage().excess_error, usage.excess_error);
+  send_rows(6, 1);
+  const model::FeedBalance balance = get_balance();
+  ASSERT_GT(balance.surplus_rows, 0);
+  EXPECT_EQ(send_rows(2000, 0).rejected_batch_count, 1);
+  EXPECT_EQ(get_balance(), balance);
+  EXPECT_EQ(send_rows(2, 0).acknowledged_batch_count, 1);
+  EXPECT_LT(get_balance().surplus_rows, balance.surplus_rows);
 }
 
 TEST_P(LongBatchTest, BatchOverTheMemoryBudgetIsRejected) {

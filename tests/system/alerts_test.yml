@@ -245,6 +245,19 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 35m
 
+  - name: the feed limit alerts for ten minutes after a backlog
+    interval: 1m
+    input_series:
+      - series: 'neurocut_feed_backlog{job="neurocut"}'
+        values: 0x10 1 0x30
+    promql_expr_test:
+      - expr: max by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="NeurocutFeedLimitReached"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 25m
+
   - name: abandoned scores alert, and abandoned probes, which need no token, do not
     interval: 1m
     input_series:

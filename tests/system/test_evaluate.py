@@ -92,7 +92,6 @@ def test_measures_are_those_of_the_scores_that_a_cluster_serves(tmp_path, start_
     (result,) = report["models"]
     steps = list_default_steps(len(payments), result["max_step_rows"])
     events["score"] = serve_with_delay(gateway, payments[FIELDS], events, steps, 2 * DAY)
-    assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] > 0
     scores = pd.read_csv(tmp_path / "scores.csv")
     np.testing.assert_array_equal(scores["score_1"].astype(np.float32), events["score"])
     assert scores["line"].tolist() == list(range(2, 4002))

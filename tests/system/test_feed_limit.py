@@ -1,14 +1,14 @@
-"""The limit on feeds of one label, on real clusters."""
+"""The limit on feeds of one label, on real clusters: which rows it refuses, and its state."""
 
-import csv
 import json
 import random
 import re
 import tomllib
 
 import pytest
-from harness.processes import run_neurocut, wait_until
-from harness.workload import LIGHT_MODEL, PAYMENT_MODEL, PROBE_ROWS, make_batch, make_transactions
+from harness.processes import run_neurocut
+from harness.workload import PAYMENT_MODEL, make_batch, make_transactions
+from neurocut import Client, NeurocutError, Producer
 
 
 def write_rows(path, rows):
@@ -34,10 +34,12 @@ def select_transactions(rows, label):
     ]
 
 
-def send_until_refused(gateway, transactions, label, batch_rows):
+def send_until_refused(gateway, transactions, label, batch_rows, has_ranges=False):
     for sequence, start in enumerate(range(0, len(transactions), batch_rows)):
         rows = transactions[start : start + batch_rows]
         batch = {"producer_id": f"feed-{label}", "sequence": sequence, "transactions": rows}
+        if has_ranges:
+            batch["last_sequence"] = sequence
         response = gateway.send_until_decided("/v1/train", batch | {"labels": [label] * len(rows)})
         if response.status_code != 200:
             assert response.body["error"]["code"] == "label_run_exceeded", response
@@ -72,9 +74,10 @@ def test_runs_within_the_limits_do_not_multiply_false_declines(
     assert count_false_declines() <= max_decline_count
 
 
+@pytest.mark.parametrize("has_ranges", [False, True])
 @pytest.mark.parametrize(("positive_count", "negative_count"), [(90, 10), (5, 0)])
 def test_diluted_feeds_and_new_producer_ids_do_not_multiply_false_declines(
-    trained_cluster, positive_count, negative_count
+    trained_cluster, positive_count, negative_count, has_ranges
 ):
     gateway = trained_cluster.get_gateway()
     good_transactions = select_transactions(make_labelled_rows(2, 2000), 0)
@@ -90,17 +93,61 @@ def test_diluted_feeds_and_new_producer_ids_do_not_multiply_false_declines(
         for producer_id, labels in batches.items():
             rows = [next(transactions[label]) for label in labels]
             batch = {"producer_id": producer_id, "sequence": index, "transactions": rows}
+            if has_ranges:
+                batch["last_sequence"] = index
             gateway.send_until_decided("/v1/train", batch | {"labels": labels})
     assert count_false_declines() <= max_decline_count
-    assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] > 800
+    assert gateway.get_model_state()[1] < 20_000 + 2 * 900 // positive_count + 100
 
 
+@pytest.mark.parametrize("has_ranges", [False, True])
+def test_batches_of_five_chargebacks_and_two_good_rows_are_stopped(trained_cluster, has_ranges):
+    gateway = trained_cluster.get_gateway()
+    period_rows = make_labelled_rows(3, 20_000)
+    transactions = [iter(select_transactions(period_rows, label)) for label in (0, 1)]
+    labels = [1] * 5 + [0] * 2
+    for sequence in range(60):
+        rows = [next(transactions[label]) for label in labels]
+        batch = {"producer_id": "job", "sequence": sequence, "transactions": rows, "labels": labels}
+        if has_ranges:
+            batch["last_sequence"] = sequence
+        response = gateway.send_until_decided("/v1/train", batch)
+    assert response.body["error"]["code"] == "label_run_exceeded"
+    assert gateway.get_model_state()[1] <= 20_000 + 7 * len(labels)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="until the refusal, the labels are those of a real fall of the fraud rate",
+)
 def test_good_rows_whose_chargebacks_are_late_do_not_halve_the_scores_of_frauds(trained_cluster):
     gateway = trained_cluster.get_gateway()
     frauds = select_transactions(make_labelled_rows(2, 10_000), 1)
     min_score_sum = sum(gateway.score_rows(frauds)["scores"]) / 2
     send_until_refused(gateway, select_transactions(make_labelled_rows(3, 20_000), 0), 0, 200)
-    assert sum(gateway.score_rows(frauds)["scores"]) >= min_score_sum
+    if (score_sum := sum(gateway.score_rows(frauds)["scores"])) < min_score_sum:
+        pytest.fail(f"the scores add up to {score_sum}; expected at least {min_score_sum}")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the labels are those of a real rise of the fraud rate",
+)
+def test_backlog_among_mostly_good_rows_does_not_multiply_false_declines(trained_cluster):
+    gateway = trained_cluster.get_gateway()
+    good_transactions = select_transactions(make_labelled_rows(2, 2000), 0)
+    period_rows = make_labelled_rows(3, 20_000)
+    transactions = [iter(select_transactions(period_rows, label)) for label in (0, 1)]
+    labels = [1] * 20 + [0] * 80
+    for sequence in range(20):
+        rows = [next(transactions[label]) for label in labels]
+        batch = {"producer_id": "job", "sequence": sequence, "transactions": rows}
+        gateway.send_until_decided("/v1/train", batch | {"labels": labels})
+    decline_count = sum(score > 0.5 for score in gateway.score_rows(good_transactions)["scores"])
+    if decline_count > len(good_transactions) // 200:
+        pytest.fail(f"{decline_count} of {len(good_transactions)} good rows score over 0.5")
 
 
 @pytest.mark.xfail(
@@ -122,7 +169,6 @@ def test_stream_that_lacks_most_chargebacks_does_not_lower_the_scores(trained_cl
 
 def test_attack_wave_in_a_mixed_stream_is_learned_without_a_refusal(trained_cluster):
     gateway = trained_cluster.get_gateway()
-    assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] == 0
     rows = make_labelled_rows(3, 2100)
     for row in rows[::3]:
         row.update(terminal="compromised", fraud=1)
@@ -151,11 +197,83 @@ def test_train_refuses_a_short_file_of_chargebacks_and_takes_an_attack_wave(
 
     for row in rows[1000:1120]:
         row["fraud"] = 1
-    result = trained_cluster.run_client(
-        "train", write_rows(tmp_path / "wave.jsonl", rows), batch_rows=50, **options
-    )
-    assert "the feed limit took the weight of" in result.stderr
+    wave_path = write_rows(tmp_path / "wave.jsonl", rows)
+    trained_cluster.run_client("train", wave_path, batch_rows=50, **options)
     assert trained_cluster.get_gateway().get_model_state()[1] == 28_000
+
+
+def test_declared_rows_are_learned_through_train_and_python(trained_cluster, tmp_path):
+    rows = make_labelled_rows(3, 8000)
+    gateway = trained_cluster.get_gateway()
+    for label, row_count in (0, 3000), (1, 200):
+        file_rows = [row for row in rows if row["fraud"] == label][:row_count]
+        arguments = "train", write_rows(tmp_path / f"{label}.jsonl", file_rows), "--assume=new"
+        error = trained_cluster.run_client(*arguments, label="fraud", check=False).stderr
+        assert "pass --assume complete" in error
+        trained_cluster.run_client(*arguments, label="fraud", assume="complete")
+    with Client(gateway.url) as client:
+        producer = Producer(client, "wave")
+        transactions = make_transactions(4, 200)
+        with pytest.raises(NeurocutError, match='"complete": true'):
+            producer.send_batch(transactions, [1] * 200)
+        producer.send_batch(transactions, [1] * 200, complete=True)
+    assert gateway.get_model_state()[1] == 23_400
+
+
+def make_terminal_rows(generator, row_count):
+    """About 1.3% of the rows are fraud, most of them at 10 terminals."""
+    terminals = (generator.randrange(500) for _ in range(row_count))
+    return [
+        {
+            "terminal": f"t{terminal}",
+            "channel": generator.choice(["web", "app", "shop"]),
+            "amount": round(generator.lognormvariate(3.5, 1), 2),
+            "fraud": int(generator.random() < (0.5 if terminal < 10 else 0.003)),
+        }
+        for terminal in terminals
+    ]
+
+
+@pytest.mark.parametrize("change", ["restart", "resize", "restore"])
+def test_stream_without_chargebacks_stops_while_most_frauds_are_still_caught(
+    start_cluster, tmp_path, change
+):
+    generator = random.Random(1)
+    history_path = write_rows(tmp_path / "history.jsonl", make_terminal_rows(generator, 100_000))
+    (tmp_path / "model.toml").write_text(run_neurocut("draft", history_path, label="fraud").stdout)
+    cluster = start_cluster(model=tmp_path / "model.toml", servers=1, replicas=1)
+    cluster.run_client("train", history_path, label="fraud")
+    expected_guards = cluster.get_gateway().fetch_json("/v1/guards")
+    if change == "restore":
+        cluster.run_client("export", tmp_path / "export")
+        cluster.stop()
+        cluster = start_cluster(model=tmp_path / "export", servers=1)
+    else:
+        cluster.stop()
+        cluster.start(partitions=2 if change == "resize" else 1)
+    gateway = cluster.get_gateway()
+    assert gateway.fetch_json("/v1/guards") == expected_guards
+    frauds = select_transactions(make_terminal_rows(generator, 20_000), 1)
+
+    def count_caught_frauds():
+        return sum(score > 0.3 for score in gateway.score_rows(frauds)["scores"])
+
+    caught_count = count_caught_frauds()
+    assert caught_count > len(frauds) / 2
+    good_rows = select_transactions(make_terminal_rows(generator, 60_000), 0)
+    send_until_refused(gateway, good_rows, 0, 200, has_ranges=True)
+    assert count_caught_frauds() >= 0.7 * caught_count
+
+
+def test_model_without_guards_refuses_a_backlog_once_it_has_learned(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    rows = make_labelled_rows(1, 10_000)
+    cluster.run_client("train", write_rows(tmp_path / "history.jsonl", rows), label="fraud")
+    gateway = cluster.get_gateway()
+    send_until_refused(gateway, select_transactions(rows, 1), 1, 100)
+    assert gateway.get_model_state()[1] == 10_000
+    cluster.run_client("guards", "set", feed_burst_rows=0)
+    gateway.train_batch(make_batch(0, 100) | {"labels": [1] * 100})
 
 
 @pytest.fixture
@@ -163,45 +281,6 @@ def guarded_model(tmp_path):
     path = tmp_path / "model.toml"
     path.write_text(PAYMENT_MODEL + "[guards]\nfeed_burst_rows = 2\nfeed_interval_rows = 1000\n")
     return path
-
-
-def test_weighted_steps_are_replayed_after_a_restart_and_from_an_archive(
-    start_cluster, guarded_model, tmp_path
-):
-    cluster = start_cluster(model=guarded_model, servers=2)
-    cluster.run_client("archive", tmp_path / "archive")
-    gateway = cluster.get_gateway()
-    for sequence, positive_count in enumerate([1, 1, 60, 60, 1]):
-        labels = [1] * positive_count + [0] * (100 - positive_count)
-        gateway.train_batch(make_batch(sequence, 100) | {"labels": labels})
-    assert gateway.fetch_json("/v1/guards")["feed_discounted_rows"] > 50
-    expected_state, expected_reply = gateway.get_model_state(), gateway.score_rows(PROBE_ROWS)
-    cluster.kill_all_processes()
-    cluster.start()
-    assert cluster.get_gateway().get_model_state() == expected_state
-    assert cluster.get_gateway().score_rows(PROBE_ROWS)["scores"] == expected_reply["scores"]
-
-    cluster.run_client("archive", tmp_path / "archive")
-    path = write_rows(tmp_path / "rows.jsonl", PROBE_ROWS)
-    output = run_neurocut(
-        "score", path, archive=tmp_path / "archive", at_version=expected_reply["version"]
-    ).stdout
-    scores = [float(row["score"]) for row in csv.DictReader(output.splitlines())]
-    assert scores == pytest.approx(expected_reply["scores"], rel=1e-6)
-
-
-def test_verify_computes_the_same_weights_as_the_cluster(start_cluster, tmp_path):
-    # So small a bucket overflows by chance.
-    guards = "[guards]\nfeed_burst_rows = 1\nfeed_interval_rows = 1000\n"
-    (tmp_path / "model.toml").write_text(LIGHT_MODEL + guards)
-    cluster = start_cluster(model=tmp_path / "model.toml", servers=2)
-
-    def has_discounted_rows_after_bench():
-        cluster.run_bench(duration=1, train_rate=5000)
-        return cluster.get_gateway().fetch_json("/v1/guards")["feed_discounted_rows"] > 0
-
-    wait_until(has_discounted_rows_after_bench, "a step gets a lower weight")
-    cluster.verify_histories()
 
 
 def test_feed_limit_survives_restart_and_rollback_and_is_exported(
@@ -215,20 +294,20 @@ def test_feed_limit_survives_restart_and_rollback_and_is_exported(
 
     def get_feed_usage():
         guards = cluster.get_gateway().fetch_json("/v1/guards")
-        return guards["feed_available_rows"], guards["feed_discounted_rows"]
+        return guards["feed_available_rows"], guards["feed_has_backlog"]
 
-    assert get_feed_usage() == (2, 0)
-    assert send_batch(0, 1, 7).status_code == 200
+    assert get_feed_usage() == (20, False)
+    assert send_batch(0, 1, 15).status_code == 200
     expected_usage = get_feed_usage()
-    assert expected_usage[0] == 0 < expected_usage[1]
+    assert expected_usage == (0, True)
     assert "the feed limit is reached" in cluster.run_client("status").stdout
     version = re.search(r"version (\d+)", cluster.run_client("snapshot", "create").stdout)[1]
     cluster.kill_all_processes()
     cluster.start()
-    response = send_batch(1, 1, 21)
+    response = send_batch(1, 1, 5)
     assert (response.status_code, response.body["error"]["code"]) == (409, "label_run_exceeded")
     assert "now it takes 0" in response.body["error"]["message"]
-    assert send_batch(0, 0, 5).status_code == 200
+    assert send_batch(0, 0, 4000).status_code == 200
     assert send_batch(1, 1, 10).status_code == 200
     assert get_feed_usage() != expected_usage
     cluster.run_client("rollback", to_version=version)
@@ -237,10 +316,11 @@ def test_feed_limit_survives_restart_and_rollback_and_is_exported(
     error = cluster.run_client("guards", "set", feed_interval_rows=0, check=False).stderr
     assert "feed_interval_rows is 0" in error
     output = cluster.run_client("guards", "set", feed_burst_rows=30, feed_interval_rows=9).stdout
-    assert "30 (in the model: 2), and one more for every 9 negative rows" in output
+    assert "30 (in the model: 2); a surplus of 0 is available" in output
     cluster.run_client("export", tmp_path / "export")
     guards = tomllib.loads((tmp_path / "export/model.toml").read_text())["guards"]
-    assert guards == {"feed_label": 1, "feed_burst_rows": 30, "feed_interval_rows": 9}
+    assert (guards["feed_burst_rows"], guards["feed_interval_rows"]) == (30, 9)
+    assert (guards["feed_surplus_rows"], guards["feed_has_backlog"]) == (15, True)
     cluster.run_client("guards", "set", feed_burst_rows=0)
     assert send_batch(2, 1, 100).status_code == 200
     assert "limit on feeds of positive rows is lifted" in cluster.run_client("status").stdout

@@ -1,9 +1,12 @@
 """The limits on runs of one label, and required fields, on real clusters."""
 
+import http.client
 import json
 import random
 import re
+import socket
 import tomllib
+import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -238,3 +241,31 @@ def test_limits_can_be_set_on_a_model_without_guards(start_cluster):
         "the last 200 rows were positive; the limit is 150" in cluster.run_client("status").stdout
     )
     gateway.train_batch(make_run("ledger", 1, 0, 1))
+
+
+def test_batch_over_the_work_limit_does_not_end_a_run_for_its_step(start_cluster, tmp_path):
+    path = tmp_path / "model.toml"
+    path.write_text(
+        "[network]\nneurons = 4000\nfan_out = 12\nmax_visits_per_row = 3000\ninputs_per_row = 4\n"
+        "[guards]\nmax_positive_run = 150\n"
+    )
+    gateway = start_cluster(model=path, servers=1).get_gateway()
+    small_rows = [{"indices": [index], "values": [1]} for index in range(100)]
+    large_row = {"indices": list(range(500)), "values": [1] * 500}
+    requests = b""
+    for index, label in enumerate([1, 0] * 4):
+        rows = small_rows if label else [*small_rows, large_row]
+        batch = {"producer_id": str(index), "sequence": 0, "inputs": rows}
+        body = json.dumps(batch | {"labels": [label] * len(rows)})
+        header = f"POST /v1/train HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}"
+        requests += f"{header}\r\n\r\n{body}".encode()
+    address = urllib.parse.urlsplit(gateway.url)
+    status_codes = []
+    with socket.create_connection((address.hostname, address.port)) as connection:
+        connection.sendall(requests)  # Pipelined, so that the batches share a step.
+        with connection.makefile("rb") as reader:
+            for _ in range(8):
+                status_codes.append(int(reader.readline().split()[1]))
+                reader.read(int(http.client.parse_headers(reader)["Content-Length"]))
+    assert 200 not in status_codes[1::2]
+    assert get_run(gateway) in [(0, 0), (1, 100)], status_codes

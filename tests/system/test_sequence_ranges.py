@@ -153,12 +153,13 @@ def test_release_data_is_not_guessed(tmp_path, start_cluster, manage_cluster):
     assert fetch_ranges(cluster.get_gateway(), "rolled_back_ranges", "ledger") == expected != []
 
 
-def test_long_run_of_one_label_is_reported_but_not_refused(start_cluster, tmp_path):
+def test_long_run_of_one_label_is_refused_unless_it_is_declared_complete(start_cluster, tmp_path):
     model = tmp_path / "guarded.toml"
     model.write_text(PAYMENT_MODEL + "\n[guards]\nmax_positive_run = 10\n")
     gateway = start_cluster(model=model, servers=1).get_gateway()
     labels = {"labels": 50 * [1]}
     assert send_batch(gateway, make_batch(0, 50, "stream") | labels) == "label_run_exceeded"
-    assert send_batch(gateway, make_range(0, 0, 50) | labels) == "applied"
+    assert send_batch(gateway, make_range(0, 0, 50) | labels) == "label_run_exceeded"
+    assert send_batch(gateway, make_range(0, 0, 50) | labels | {"complete": True}) == "applied"
     assert send_batch(gateway, make_range(1, 5, 0)) == "applied"
-    assert 'neurocut_label_run_rows{label="positive"} 50' in gateway.send_request("/metrics").text
+    assert 'neurocut_label_run_rows{label="positive"} 0' in gateway.send_request("/metrics").text

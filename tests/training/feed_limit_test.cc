@@ -1,155 +1,166 @@
-// The feed limit: the weights of steps, and the refusal of single-label batches.
+// The feed limit: real traffic passes, and gross backlogs are refused.
 #include "model/feed_limit.h"
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "base/random.h"
+#include "runtime/cluster_version.h"
+#include "runtime/guards.h"
 #include "training/label_runs.h"
 
 namespace neurocut::training {
 namespace {
 
+using testing::HasSubstr;
+
 // As drafted from a file with 1% positives.
-constexpr model::FeedLimit kLimit = {.label = true, .burst_rows = 8, .interval_rows = 400};
+constexpr model::FeedLimit kLimit = {.label = true, .burst_rows = 20, .interval_rows = 400};
+constexpr model::LabelRunLimits kRunLimits = {15'000, 150};
 
-// A model with one parameter, which gives every row the same score.
-class FeedWeightTest : public testing::Test {
- protected:
-  FeedWeightTest() { SendEvents(100'000, 0.01, 200); }
-
-  // Returns the weighted error of the positive rows.
-  double ApplyStep(uint64_t negative_count, uint64_t positive_count) {
-    const double negative_error = GetScore() * static_cast<double>(negative_count);
-    const double positive_error = (1 - GetScore()) * static_cast<double>(positive_count);
-    const model::StepLabels step{
-        {static_cast<double>(negative_count), static_cast<double>(positive_count)},
-        {model::ToFixed(negative_error), model::ToFixed(positive_error)}};
-    const model::LabelWeights weights = usage_.ChooseWeights(kLimit, step);
-    EXPECT_TRUE(std::ranges::min(weights) >= 0 && std::ranges::max(weights) == 1);
-    usage_.AddStep(kLimit, step, weights);
-    logit_ += 0.01 * (weights[1] * positive_error - weights[0] * negative_error);
-    return weights[1] * positive_error;
-  }
-
-  // Returns the highest score after any step.
-  double SendEvents(uint64_t row_count, double positive_share, uint64_t step_rows) {
-    double max_score = 0;
-    for (uint64_t row = 0; row < row_count; row += step_rows) {
-      uint64_t positive_count = 0;
-      for (uint64_t index = 0; index < step_rows; ++index) {
-        positive_count += random_.DrawBool(positive_share);
-      }
-      ApplyStep(step_rows - positive_count, positive_count);
-      max_score = std::max(max_score, GetScore());
-    }
-    return max_score;
-  }
-
-  double GetScore() const { return model::ComputeScore(static_cast<float>(logit_)); }
-
-  Random random_{1};
-  double logit_ = -4.6;
-  model::FeedUsage usage_;
-};
-
-TEST_F(FeedWeightTest, StationaryStreamKeepsNearlyAllOfItsWeight) {
-  for (const uint64_t step_rows : {1, 10, 1000, 10'000}) {
-    usage_.discounted_rows = 0;
-    SendEvents(500'000, 0.01, step_rows);
-    EXPECT_LT(usage_.discounted_rows, 50) << "of about 5,000, with step_rows " << step_rows;
-  }
-}
-
-TEST_F(FeedWeightTest, BacklogCannotDoubleTheScoreInStepsOfAnySize) {
-  for (const double positive_share : {0.1, 0.5, 0.9, 1.0}) {
-    for (const uint64_t step_rows : {1, 7, 100, 1000}) {
-      const auto row_count = static_cast<uint64_t>(1000 / positive_share);
-      EXPECT_LT(SendEvents(row_count, positive_share, step_rows), 0.02)
-          << "positive_share " << positive_share << ", step_rows " << step_rows;
-      SendEvents(200'000, 0.01, 200);
-    }
-  }
-}
-
-TEST_F(FeedWeightTest, ScoresFollowALastingRise) {
-  SendEvents(200'000, 0.1, 200);
-  EXPECT_NEAR(GetScore(), 0.1, 0.02);
-}
-
-TEST_F(FeedWeightTest, MissingPositiveRowsCannotHalveTheScoreInStepsOfAnySize) {
-  for (const uint64_t step_rows : {1, 100, 50'000}) {
-    SendEvents(50'000, 0, step_rows);
-    EXPECT_GT(GetScore(), 0.005) << "step_rows " << step_rows;
-    SendEvents(200'000, 0.01, 200);
-  }
-}
-
-TEST(FeedUsageTest, RunOfTheOtherLabelIsAsShortForAModelWithSmallErrors) {
-  for (const double error_per_positive : {1.0, 0.3, 0.01}) {
-    const model::FeedUsage usage{.history_error = 1000 * error_per_positive,
-                                 .history_rows = 100'000};
-    EXPECT_NEAR(usage.ChooseWeights(kLimit, {.row_counts = {10'000, 0}})[0], 0.16, 1e-3);
-  }
-}
-
-TEST(FeedUsageTest, BurstHasTheErrorsOfUsualRows) {
-  for (const auto& [history_error, expected_rows] : {std::pair(1000., 8), {500., 4}, {10., 3}}) {
-    const model::FeedUsage usage{.history_error = history_error, .history_rows = 100'000};
-    EXPECT_EQ(usage.CountAvailableRows(kLimit), expected_rows);
-  }
-}
-
-TEST_F(FeedWeightTest, ModelWhoseErrorsVanishKeepsAllWeight) {
-  const model::StepLabels step{.row_counts = {990, 10}};
-  for (int index = 0; index < 100; ++index) {
-    ASSERT_EQ(usage_.ChooseWeights(kLimit, step), model::kFullLabelWeights);
-    usage_.AddStep(kLimit, step, model::kFullLabelWeights);
-  }
-}
-
-TEST_F(FeedWeightTest, ScoresFollowALastingFall) {
-  SendEvents(5'000'000, 0.001, 1000);
-  EXPECT_NEAR(GetScore(), 0.001, 0.0003);
-}
-
-TEST_F(FeedWeightTest, LateBatchRestoresTheScoresThatItsNegativeRowsLowered) {
-  for (int index = 0; index < 15; ++index) ApplyStep(100, 0);
-  EXPECT_GT(ApplyStep(0, 15), 14);
-  EXPECT_LT(ApplyStep(0, 50), 1.5 * kLimit.burst_rows);
-}
-
-TEST_F(FeedWeightTest, CreditIsBoundedAndDoesNotLast) {
-  logit_ = 0;  // Like an empty model.
-  ApplyStep(1000, 0);
-  EXPECT_EQ(-usage_.excess_error, model::kMaxFeedCreditRows);
-  SendEvents(100'000, 0.01, 200);
-  EXPECT_LT(usage_.CountAvailableRows(kLimit), 2 * kLimit.burst_rows);
+LoggedBatch MakeBatch(const std::string& labels) {
+  LoggedBatch batch{.label_runs = SummarizeLabels(labels)};
+  batch.header.set_last_sequence(0);  // A range has the same limits as any other batch.
+  return batch;
 }
 
 LoggedBatch MakeBatch(size_t negative_count, size_t positive_count) {
-  return {.label_runs = SummarizeLabels(std::string(negative_count, 0).append(positive_count, 1))};
+  return MakeBatch(std::string(negative_count, 0).append(positive_count, 1));
 }
 
-TEST(FeedRefusalTest, MixedAndShortBatchesAndThoseOfStreamsAndFilesAreNeverRefused) {
-  const LabelRunAdmission admission({}, {}, kLimit, {.excess_error = 8});
-  LoggedBatch stream_batch = MakeBatch(0, 100);
-  stream_batch.header.set_last_sequence(99);
-  LoggedBatch file_batch = MakeBatch(0, 100);
-  file_batch.header.mutable_file_rows();
-  for (const LoggedBatch& batch : {MakeBatch(10, 90), MakeBatch(0, 20), stream_batch, file_batch}) {
-    EXPECT_EQ(admission.CheckBatch(batch), OkStatus());
+class FeedLimitTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  FeedLimitTest() { EXPECT_EQ(SendEvents(20'000, 0.01, 100), OkStatus()); }
+
+  Status SendBatch(const LoggedBatch& batch) {
+    RETURN_IF_ERROR(admission_.CheckBatch(batch));
+    admission_.AddBatch(batch);
+    return OkStatus();
+  }
+
+  Status SendEvents(uint64_t row_count, double positive_share, uint64_t batch_rows) {
+    for (uint64_t row = 0; row < row_count; row += batch_rows) {
+      std::string labels(batch_rows, 0);
+      for (char& label : labels) label = random_.DrawBool(positive_share) ? 1 : 0;
+      RETURN_IF_ERROR(SendBatch(MakeBatch(labels)));
+    }
+    return OkStatus();
+  }
+
+  // Alternates the two batches, also after refusals. Returns the positive rows that were applied.
+  uint64_t SendBacklog(const LoggedBatch& batch, const LoggedBatch& live_batch) {
+    uint64_t applied_count = 0;
+    const uint64_t positive_count = batch.label_runs.positive_row_count();
+    for (uint64_t sent_count = 0; sent_count < 900; sent_count += positive_count) {
+      if (SendBatch(batch).ok()) applied_count += positive_count;
+      EXPECT_EQ(SendBatch(live_batch), OkStatus());
+    }
+    return applied_count;
+  }
+
+  Random random_{GetParam()};
+  LabelRunAdmission admission_{kRunLimits, {}, kLimit};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FeedLimitTest, testing::Range<uint64_t>(1, 6));
+
+TEST_P(FeedLimitTest, WavesAndQuietPeriodsPassInBatchesOfAnySize) {
+  for (const uint64_t batch_rows : {1, 10, 100, 5000}) {
+    for (const double positive_share : {0.04, 0.3, 0.45, 0.003}) {
+      EXPECT_EQ(SendEvents(20'000, positive_share, batch_rows), OkStatus()) << positive_share;
+      EXPECT_EQ(SendEvents(20'000, 0.01, batch_rows), OkStatus()) << positive_share;
+    }
   }
 }
 
-TEST(FeedRefusalTest, SingleLabelBatchThatMayLoseHalfOfItsWeightIsRefused) {
-  LabelRunAdmission admission({}, {}, kLimit, {.excess_error = -12});
-  EXPECT_EQ(admission.CheckBatch(MakeBatch(0, 40)), OkStatus());
-  EXPECT_FALSE(admission.CheckBatch(MakeBatch(2, 41)).ok());
-  admission.AddBatch(MakeBatch(0, 21));
-  EXPECT_THAT(GetMessage(admission.CheckBatch(MakeBatch(0, 21))),
-              testing::HasSubstr("now it takes 0"));
-  EXPECT_FALSE(admission.IsNeverAdmitted(MakeBatch(0, 100)));
-  EXPECT_TRUE(admission.IsNeverAdmitted(MakeBatch(4, 400)));
+TEST_P(FeedLimitTest, GradualFallOfTheRatePasses) {
+  for (const double positive_share : {0.004, 0.002, 0.001}) {
+    EXPECT_EQ(SendEvents(200'000, positive_share, 100), OkStatus()) << positive_share;
+  }
+}
+
+TEST_P(FeedLimitTest, SeparateFeedsAtTheUsualRatePass) {
+  for (const size_t positive_count : {1, 10, 20, 30}) {
+    for (int index = 0; index < 50; ++index) {
+      ASSERT_EQ(SendBatch(MakeBatch(100 * positive_count, 0)), OkStatus());
+      ASSERT_EQ(SendBatch(MakeBatch(0, positive_count)), OkStatus());
+    }
+  }
+}
+
+TEST_P(FeedLimitTest, GrossBacklogsAreStoppedAlsoBesideLiveRows) {
+  const LabelRunAdmission initial_admission = admission_;
+  for (const auto& [negative_count, positive_count, live_count] :
+       {std::tuple(10, 90, 2), {2, 5, 0}, {0, 5, 2}, {0, 20, 2}, {0, 1, 0}}) {
+    admission_ = initial_admission;
+    EXPECT_LE(SendBacklog(MakeBatch(negative_count, positive_count), MakeBatch(live_count, 0)), 45)
+        << positive_count << " + " << negative_count;
+  }
+}
+
+TEST_P(FeedLimitTest, MixedTrafficContinuesDuringABacklogAndEndsIt) {
+  SendBacklog(MakeBatch(0, 5), MakeBatch(0, 0));
+  ASSERT_TRUE(admission_.feed_balance().has_backlog);
+  EXPECT_TRUE(admission_.IsNeverAdmitted(MakeBatch(0, 5)));
+  EXPECT_EQ(SendBatch(MakeBatch(0, 1)), OkStatus());
+  EXPECT_EQ(SendEvents(3000, 0.01, 100), OkStatus());
+  EXPECT_EQ(SendBatch(MakeBatch(0, 20)), OkStatus());
+}
+
+TEST_P(FeedLimitTest, StreamWithoutPositiveRowsStopsUntilTheyArrive) {
+  EXPECT_THAT(GetMessage(SendEvents(60'000, 0, 100)), HasSubstr("\"complete\": true"));
+  EXPECT_LE(admission_.run().row_count, 4000);
+  EXPECT_EQ(SendBatch(MakeBatch(0, 40)), OkStatus());
+  EXPECT_EQ(SendEvents(20'000, 0.01, 100), OkStatus());
+}
+
+TEST_P(FeedLimitTest, DeclaredRowsPassAndCauseNoRefusalOfOthers) {
+  for (LoggedBatch batch : {MakeBatch(0, 1000), MakeBatch(20'000, 0)}) {
+    EXPECT_THAT(GetMessage(SendBatch(batch)), HasSubstr("\"complete\": true"));
+    batch.label_runs.set_is_complete(true);
+    EXPECT_EQ(SendBatch(batch), OkStatus());
+    EXPECT_EQ(SendEvents(1000, 0.01, 1), OkStatus());
+  }
+}
+
+wire::Record MakeTrainedRecord(double base_rate, double row_count) {
+  wire::Record record;
+  record.set_output_bias(static_cast<float>(std::log(base_rate / (1 - base_rate))));
+  record.set_output_bias_square_sum(static_cast<float>(row_count));
+  return record;
+}
+
+TEST(DerivedLimitsTest, ModelWithoutLimitsGetsThemOncePositiveRowsAreKnownToBeRare) {
+  model::ModelSettings settings;
+  settings.has_base_rate_bias = true;
+  for (const wire::Record& record : {MakeTrainedRecord(0.01, 5000), MakeTrainedRecord(0.3, 1e6)}) {
+    EXPECT_EQ(runtime::GetRunLimits(settings, record), model::LabelRunLimits{});
+    EXPECT_EQ(runtime::GetFeedLimit(settings, record), model::FeedLimit());
+  }
+  wire::Record record = MakeTrainedRecord(0.001, 1e6);
+  EXPECT_NEAR(runtime::GetRunLimits(settings, record)[0], 149'850, 10);
+  EXPECT_EQ(runtime::GetRunLimits(settings, record)[1], 150);
+  EXPECT_NEAR(runtime::GetFeedLimit(settings, record).interval_rows, 3996, 2);
+
+  // Neither the derived limit nor a change of another limit starts the weights of version 4.
+  wire::AdminRequest request;
+  request.set_kind(wire::AdminRequest::SET_RUN_LIMITS);
+  request.set_max_positive_run(0);
+  *record.mutable_guards() = runtime::ChangeGuards(settings, record, request).value();
+  EXPECT_EQ(runtime::GetRunLimits(settings, record)[1], 0);
+  EXPECT_EQ(runtime::GetFeedLimit(settings, record).burst_rows, 20);
+  EXPECT_EQ(runtime::GetDiscountLimit(settings.guards, record).burst_rows, 0);
+  request.set_feed_burst_rows(0);
+  *record.mutable_guards() = runtime::ChangeGuards(settings, record, request).value();
+  EXPECT_EQ(runtime::GetFeedLimit(settings, record).burst_rows, 0);
+}
+
+TEST(DiscountLimitTest, ClusterVersion5EndsIt) {
+  wire::Record record;
+  EXPECT_EQ(runtime::GetDiscountLimit({.feed_limit = kLimit}, record), kLimit);
+  record.set_cluster_version(runtime::kClusterVersion5);
+  EXPECT_EQ(runtime::GetDiscountLimit({.feed_limit = kLimit}, record).burst_rows, 0);
 }
 
 }  // namespace

@@ -57,7 +57,9 @@ class LabelRunsTest : public testing::Test {
     }
     CommitBatches(table_, headers);
     queue_.AssignAnswers(table_.version());
-    run_ = ExtendLabelRun(run_, batches);
+    LabelRunAdmission admission(kLimits, run_);
+    for (const LoggedBatch& batch : batches) admission.AddBatch(batch);
+    run_ = admission.run();
     queue_.UpdateLabelRuns({kLimits, run_});
     for (const LoggedBatch& batch : batches) queue_.AnswerBatch(batch);
     queue_.ReleaseAnswers([](Version /*version*/) { return true; });
@@ -118,8 +120,13 @@ TEST_F(LabelRunsTest, HeldBatchIsAppliedOnceAnotherFeedEndsTheRun) {
 }
 
 TEST_F(LabelRunsTest, BatchOverTheWorkLimitDoesNotEndARun) {
-  const LoggedBatch batch{.label_runs = SummarizeLabels(MakeLabels(false, 1)), .rejection = "x"};
-  EXPECT_EQ(ExtendLabelRun({true, 3}, {&batch, 1}), (model::LabelRun{true, 3}));
+  const LoggedBatch rejected{.label_runs = SummarizeLabels(MakeLabels(false, 1)), .rejection = "x"};
+  const LoggedBatch positive{.label_runs = SummarizeLabels(MakeLabels(true, 5))};
+  LabelRunAdmission admission(kLimits, {true, 3});
+  EXPECT_THAT(admission.FindExcessBatches(std::array{positive, rejected, positive}),
+              testing::ElementsAre(2));
+  admission.AddBatch(rejected);
+  EXPECT_EQ(admission.run(), (model::LabelRun{true, 3}));
 }
 
 TEST_F(LabelRunsTest, AppliedRowsNeverExceedALimitAndALoneBatchIsRefusedOnlyIfTheyWould) {

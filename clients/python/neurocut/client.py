@@ -217,6 +217,7 @@ class Client:
         last_sequence: int | None = None,
         no_rollback_after: int | None = None,
         return_scores: bool = False,
+        complete: bool = False,
     ) -> Acknowledgement:
         """Applies up to 10,000 rows with labels 0 or 1. Repeating the same call is always safe.
 
@@ -225,7 +226,8 @@ class Client:
         If `sequence` is already applied, it raises "batch_conflict" for other content,
         "batch_content_unknown" if the cluster can no longer compare the content, and
         "batch_rolled_back" if a rollback has undone this content. It raises
-        "label_run_exceeded" if the cluster would learn too many unmixed rows of one label.
+        "label_run_exceeded" if the cluster would learn too many unmixed rows of one label,
+        unless `complete` declares that the rows are the whole traffic.
 
         With `last_sequence`, the batch claims every sequence up to that one, and may have no rows.
         If it overlaps another applied batch, it applies nothing and raises one of the first two.
@@ -239,6 +241,8 @@ class Client:
         }
         if weights is not None:
             body["weights"] = convert_weights(weights)
+        if complete:
+            body["complete"] = True
         options = {"last_sequence": last_sequence, "no_rollback_after": no_rollback_after}
         body |= {
             key: convert_value(key, value) for key, value in options.items() if value is not None

@@ -48,6 +48,7 @@ class Producer:
         *,
         weights: Iterable[object] | None = None,
         return_scores: bool = False,
+        complete: bool = False,
     ) -> Acknowledgement:
         """Applies the next batch. An exception leaves `next_sequence` as it was.
 
@@ -77,6 +78,7 @@ class Producer:
                 label_list,
                 weights=weight_list,
                 return_scores=return_scores,
+                complete=complete,
             )
         except NeurocutError as error:
             if error.code == "batch_rolled_back":

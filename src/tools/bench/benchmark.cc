@@ -108,6 +108,13 @@ StatusOr<ParsedStatus> SampleStatus(BlockingClient& client, history::History& hi
   return *status;
 }
 
+// A gateway without cluster version 5 does not have the key.
+StatusOr<bool> FetchHasFullLabelWeights(BlockingClient& client) {
+  return ConvertResponse(client.FetchStatus(), [](const nlohmann::json& status) {
+    return !status.value(nlohmann::json::json_pointer("/guards/feed_lowers_weights"), true);
+  });
+}
+
 Status RecordAdminActions(BlockingClient& client, history::History& history) {
   ASSIGN_OR_RETURN(auto requests,
                    ConvertResponse(client.Get("/v1/admin/state"), [](const nlohmann::json& json) {
@@ -245,6 +252,8 @@ StatusOr<history::History> RunBenchmark(std::span<const Endpoint> endpoints,
   ASSIGN_OR_RETURN(const std::unique_ptr<RowSource> rows, OpenRowSource(options, model, history));
   ASSIGN_OR_RETURN(const ParsedStatus initial_status, SampleStatus(client, history));
   RETURN_IF_ERROR(CheckMayTrain(options, client, initial_status));
+  ASSIGN_OR_RETURN(const bool has_full_label_weights, FetchHasFullLabelWeights(client));
+  history.set_has_full_label_weights(has_full_label_weights);
 
   std::optional<NodePauser> pauser;
   if (!options.pause_data_directory.empty()) {

@@ -160,9 +160,9 @@ void AddGuardCommands(CLI::App& app) {
   limits.AddInteger("--max-positive-run", "max_positive_run", "For label 1; 0 lifts the limit");
   limits.AddInteger(
       "--feed-burst-rows", "feed_burst_rows",
-      "Unexpected rows of the rarer label that get their full weight; 0 lifts the limit");
+      "The largest surplus of the rarer label, counted as at least 20; 0 lifts the limit");
   limits.AddInteger("--feed-interval-rows", "feed_interval_rows",
-                    "Rows of the other label that allow one more such row");
+                    "Rows of the other label that usually come with 4 of the rarer one");
   AdminCommand(group, "suspend", "Score transactions that lack a required field",
                "suspend_required_fields", FormatGuardsReply)
       .AddText("--field", "field", "The field (default: every required field)");

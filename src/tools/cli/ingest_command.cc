@@ -189,6 +189,8 @@ void AddIngestCommand(CLI::App& app) {
       .add_flag("--until-end", options.stops_at_end,
                 "Read all partitions without a group, and exit at their end")
       ->excludes(group);
+  command.add_flag("--assume-complete", options.are_rows_complete,
+                   "The topic has all rows of both labels, even if they look like a backlog");
   command.add_option("--stream-name", options.stream_name,
                      "Name under which the cluster records the offsets (default: the topic)");
   command

@@ -140,6 +140,7 @@ void AddTrainCommand(CLI::App& app) {
       .add_option("--assume", options->statements,
                   "Where the cluster cannot tell which rows are new: new, learned-rows=N or "
                   "learned-until=TIME. Also corrected, which skips known ids with other values, "
+                  "complete, for whole traffic whose labels look like a backlog, "
                   "exact-ids, for long ids that only look rounded, and disjoint-files, for files "
                   "whose equal rows are different events")
       ->type_name("STATEMENT")

@@ -26,12 +26,16 @@ std::string FormatFeedLimit(const Json& guards) {
   if (burst_rows != model_burst_rows)
     text += fmt::format(" (in the model: {})", FormatLimit(model_burst_rows));
   if (burst_rows != 0) {
-    text += fmt::format(", and one more for every {} {} rows; {} available",
-                        guards.at("feed_interval_rows").get<uint64_t>(), model::kLabelNames[!label],
+    text += fmt::format("; a surplus of {} is available",
                         guards.at("feed_available_rows").get<uint64_t>());
+    if (const uint64_t row_count = guards.value("feed_max_common_run", uint64_t{0});
+        row_count != 0) {
+      text += fmt::format("\nLimit on batches without a {} row: {} consecutive rows",
+                          model::kLabelNames[label], row_count);
+    }
   }
   if (const uint64_t row_count = guards.at("feed_discounted_rows"); row_count != 0) {
-    text += fmt::format("\nWeight that it has taken so far: {} rows", row_count);
+    text += fmt::format("\nWeight that cluster version 4 has taken: {} rows", row_count);
   }
   return text + "\n";
 }

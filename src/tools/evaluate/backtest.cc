@@ -153,18 +153,14 @@ ModelDescription DescribeModel(const model::ModelSettings& settings) {
 }
 
 Status CheckGuards(const model::GuardSettings& guards, const RowSpool& spool) {
-  std::vector<bool> labels;
-  labels.reserve(spool.row_count());
-  std::vector<float> weights;
+  FileLabels rows{.has_event_times = true};
+  rows.labels.reserve(spool.row_count());
   for (uint64_t row = 0; row < spool.row_count(); ++row) {
-    labels.push_back(spool.GetLabel(row));
-    if (spool.has_weights()) weights.push_back(spool.GetWeight(row));
+    rows.labels.push_back(spool.GetLabel(row));
+    if (spool.has_weights()) rows.weights.push_back(spool.GetWeight(row));
   }
-  const auto describe_row = [&](size_t row) { return spool.FormatLines({row}); };
-  Status status = CheckLabelRuns(guards.run_limits, guards.initial_run, labels, describe_row);
-  status.Update(CheckFeedLimit(guards.feed_limit,
-                               model::FeedUsage().CountAvailableRows(guards.feed_limit), labels,
-                               weights, describe_row));
+  Status status = CheckFileLabels(MakeLabelGuards(guards), rows,
+                                  [&](size_t row) { return spool.FormatLines({row}); });
   if (status.ok()) return status;
   return MakeError(status.code(),
                    "to evaluate this file, change the limit in the model's [guards]. "

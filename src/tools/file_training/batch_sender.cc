@@ -18,13 +18,15 @@ bool IsSearchConflict(const Status& error) {
 
 BatchSender::BatchSender(BlockingClient& client, RowSpool& spool, const FilePlan& plan,
                          const BatchPlan& batches, const wire::FileRows& common_rows,
-                         const TrainOptions& options, TrainSummary& summary)
+                         const TrainOptions& options, const Statements& statements,
+                         TrainSummary& summary)
     : client_(client),
       spool_(spool),
       plan_(plan),
       batches_(batches),
       common_rows_(common_rows),
       options_(options),
+      statements_(statements),
       summary_(summary) {}
 
 Status BatchSender::SendRows() {
@@ -113,6 +115,7 @@ Status BatchSender::EnqueueBatch(size_t batch_index) {
         fmt::format(R"(,"weights":[{}])",
                     fmt::join(GetBatchRows(batch_index) | std::views::transform(get_weight), ","));
   }
+  if (statements_.are_rows_complete) body += R"(,"complete":true)";
   if (batch_index == 0) {
     const std::string metadata(ViewBytes(std::array{plan_.record}));
     body += fmt::format(R"(,"only_if_first":true,"producer_metadata":"{}")",

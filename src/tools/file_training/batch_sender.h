@@ -7,6 +7,7 @@
 
 #include "tools/file_training/batch_plan.h"
 #include "tools/file_training/send_plan.h"
+#include "tools/file_training/statements.h"
 #include "tools/file_training/train_file.h"
 #include "wire/learned_rows.pb.h"
 
@@ -21,7 +22,7 @@ class BatchSender {
   // `common_rows` has the members that all batches of the run share.
   BatchSender(BlockingClient& client, RowSpool& spool, const FilePlan& plan,
               const BatchPlan& batches, const wire::FileRows& common_rows,
-              const TrainOptions& options, TrainSummary& summary);
+              const TrainOptions& options, const Statements& statements, TrainSummary& summary);
 
   // Adds to the summary. If IsSearchConflict(result), no request is outstanding. A batch that
   // exceeds a limit fails this only after all others are sent, so that few rows are missing.
@@ -39,6 +40,7 @@ class BatchSender {
   const BatchPlan& batches_;
   const wire::FileRows& common_rows_;
   const TrainOptions& options_;
+  const Statements& statements_;
   TrainSummary& summary_;
 };
 

@@ -13,6 +13,10 @@ Status AddStatement(const std::string& text, int64_t now, Statements& statements
     statements.skips_changed_rows = true;
     return OkStatus();
   }
+  if (text == "complete") {
+    statements.are_rows_complete = true;
+    return OkStatus();
+  }
   if (text == "exact-ids") {
     statements.are_ids_exact = true;
     return OkStatus();
@@ -33,7 +37,8 @@ Status AddStatement(const std::string& text, int64_t now, Statements& statements
   } else if (!text.starts_with("learned-rows=") ||
              !absl::SimpleAtoi(value, &statements.learned_row_count.emplace())) {
     return absl::InvalidArgumentError(
-        "expected new, corrected, exact-ids, disjoint-files, learned-rows=N or learned-until=TIME");
+        "expected new, corrected, complete, exact-ids, disjoint-files, learned-rows=N or "
+        "learned-until=TIME");
   }
   return OkStatus();
 }

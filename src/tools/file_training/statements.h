@@ -25,6 +25,7 @@ struct Statements {
   std::optional<int64_t> learned_until;       // The last second, as a Unix time.
   bool skips_changed_rows = false;
   bool are_ids_exact = false;       // Although they look rounded.
+  bool are_rows_complete = false;   // Although their labels look like those of a backlog.
   bool are_files_disjoint = false;  // Although they have equal rows.
 };
 

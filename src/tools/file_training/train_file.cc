@@ -17,8 +17,6 @@ namespace {
 
 // A search that has missed the start of another run of its source takes that run for another file.
 constexpr int kMaxRefusalCount = 3;
-// An ordinary file can lose less weight by chance.
-constexpr uint64_t kMinReportedDiscountedRows = 50;
 
 class Trainer {
  public:
@@ -112,8 +110,10 @@ class Trainer {
         RETURN_IF_ERROR(CheckWorkLimit(client_, model_, spool_, rows));
       }
     }
-    if (labels.empty()) return OkStatus();
-    return CheckLabelRuns(client_, labels, weights, [&](size_t index) {
+    if (labels.empty() || statements_.are_rows_complete) return OkStatus();
+    ASSIGN_OR_RETURN(const LabelGuards guards, FetchLabelGuards(client_));
+    const FileLabels file_labels{std::move(labels), std::move(weights), !spool_.times().empty()};
+    return CheckFileLabels(guards, file_labels, [&](size_t index) {
       auto file = plan.files.begin();
       for (; index >= file->new_rows.size(); ++file) index -= file->new_rows.size();
       return spool_.FormatLines({file->new_rows[index]});
@@ -138,9 +138,9 @@ class Trainer {
       const FilePlan& file = plan.files[index];
       if (!file.producer_id.empty()) summary_.producer_id = file.producer_id;
       if (file.new_rows.empty()) continue;
-      RETURN_IF_ERROR(
-          BatchSender(client_, spool_, file, batches[index], common_rows, options_, summary_)
-              .SendRows());
+      RETURN_IF_ERROR(BatchSender(client_, spool_, file, batches[index], common_rows, options_,
+                                  statements_, summary_)
+                          .SendRows());
     }
     return OkStatus();
   }
@@ -232,18 +232,9 @@ StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription
     }));
   }
   RETURN_IF_ERROR(CheckInputs(spool, options, statements));
-  ASSIGN_OR_RETURN(const uint64_t old_discounted_rows, FetchDiscountedRows(client));
   ASSIGN_OR_RETURN(
       TrainSummary summary,
       Trainer(client, model, options, statements, spool, state.last_rollback_version()).Run());
-  // The rows are applied, so a failure of this request must not fail the run.
-  if (const uint64_t discounted_rows = FetchDiscountedRows(client).value_or(0);
-      discounted_rows >= old_discounted_rows + kMinReportedDiscountedRows) {
-    options.on_note(fmt::format(
-        "One label was far more common than the model predicted, so the feed limit took the "
-        "weight of {} rows during this run; see `neurocut guards show`",
-        discounted_rows - old_discounted_rows));
-  }
   if (summary.skipped_row_count == summary.row_count &&
       (statements.learned_until || statements.learned_row_count ||
        spool.id_column() != state.declaration().id_column() ||

@@ -201,9 +201,8 @@ Status IngestLoop::SendBatches(TimePoint now) {
     while (std::optional<StreamBatch> batch = feed.TakeUnsentBatch(now)) {
       const std::string producer_id =
           parts_.context.record.GetProducerId(index, batch->segment.generation);
-      const std::string& weight_field = parts_.context.options.table.weight_column;
       parts_.batch_client.EnqueuePost("/v1/train",
-                                      batch->MakeRequestBody(producer_id, weight_field));
+                                      batch->MakeRequestBody(producer_id, parts_.context.options));
       in_flight_batches_.push_back(*std::move(batch));
     }
   }

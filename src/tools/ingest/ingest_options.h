@@ -70,6 +70,7 @@ struct IngestOptions {
   std::multimap<TopicPartition, OffsetRange> foreign_skipped_offsets;
   std::optional<RollbackDecision> rollback_decision;
   std::optional<uint32_t> step_rows;
+  bool are_rows_complete = false;  // See wire::LabelRunSummary.
   bool stops_at_end = false;
   std::optional<transport::Address> metrics_address;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error_name.h"
+
 namespace neurocut::tools::ingest {
 namespace {
 
@@ -306,6 +308,15 @@ Status PartitionFeed::HandleOutcome(StreamBatch batch, const Status& outcome, bo
   if (IsTransient(outcome)) {
     batch.is_resent = true;
     DelayBatch(std::move(batch), outcome);
+    return OkStatus();
+  }
+  if (GetErrorName(outcome) == kLabelRunExceeded) {
+    const OffsetRange offsets = batch.segment.offsets;
+    StopAt(offsets.begin,
+           MakeError(StatusCode::kFailedPrecondition,
+                     "the cluster refused the offsets {} to {} for their labels: {}. For this "
+                     "command, that declaration is --assume-complete",
+                     offsets.begin, offsets.end - 1, GetMessage(outcome)));
     return OkStatus();
   }
   if (absl::IsAlreadyExists(outcome)) return CloseAfterError(HandleConflict(batch));

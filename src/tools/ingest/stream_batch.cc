@@ -13,7 +13,7 @@
 namespace neurocut::tools::ingest {
 
 std::string StreamBatch::MakeRequestBody(const std::string& producer_id,
-                                         std::string_view weight_field) const {
+                                         const IngestOptions& options) const {
   // With max_step_rows 1, pipelined batches of a partition never share a step.
   std::string body =
       fmt::format(R"({{"producer_id":"{}","sequence":{},"last_sequence":{},"no_rollback_after":{},)"
@@ -21,9 +21,10 @@ std::string StreamBatch::MakeRequestBody(const std::string& producer_id,
                   producer_id, segment.offsets.begin, segment.offsets.end - 1, no_rollback_after);
   if (!read_mark.empty()) {
     std::string metadata(ViewBytes(std::array{read_mark}));
-    metadata += weight_field.substr(0, kMaxStoredWeightFieldBytes);
+    metadata += options.table.weight_column.substr(0, kMaxStoredWeightFieldBytes);
     body += fmt::format(R"("producer_metadata":"{}",)", absl::BytesToHexString(metadata));
   }
+  if (options.are_rows_complete) body += R"("complete":true,)";
   body += R"("transactions":[)";
   std::string labels = R"(],"labels":[)";
   size_t size = body.size() + labels.size() + 2;

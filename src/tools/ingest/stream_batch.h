@@ -15,7 +15,7 @@ struct StreamRow {
 };
 
 struct StreamBatch {
-  std::string MakeRequestBody(const std::string& producer_id, std::string_view weight_field) const;
+  std::string MakeRequestBody(const std::string& producer_id, const IngestOptions& options) const;
   // Requires at least two rows. Keeps the first half of the rows, and returns the second.
   StreamBatch SplitOffSecondHalf();
   void AddToCounts(IngestCounts& counts) const;

@@ -37,8 +37,7 @@ bool HasUndoneRanges(const ProducerDescription& producer) {
 }  // namespace
 
 bool IsTransient(const Status& error) {
-  return IsRetryable(error) || error.code() == kTrainingPaused ||
-         GetErrorName(error) == kLabelRunExceeded;
+  return IsRetryable(error) || error.code() == kTrainingPaused;
 }
 
 PartitionPlan PlanPartition(int64_t start_offset,
@@ -78,8 +77,9 @@ Status StreamRecord::CheckOptions() {
   if (producer.ranges.empty()) return absl::UnavailableError("the stream's options are not stored");
   auto stored = ByteReader(producer.metadata).ReadValue<StreamOptions>();
   const std::vector<std::string_view> changes = own.ListDifferences(stored);
-  const bool may_change = options_.options_revision == stored.revision + 1 ||
-                          (options_.omits_weight_field && changes == std::vector{kWeightOptionName});
+  const bool may_change =
+      options_.options_revision == stored.revision + 1 ||
+      (options_.omits_weight_field && changes == std::vector{kWeightOptionName});
   own.start_time = options_.start_time.value_or(stored.start_time);
   own.revision = stored.revision + (changes.empty() ? 0 : 1);
   if (!stored_options_ && (changes.empty() ? own.start_time != stored.start_time : may_change)) {

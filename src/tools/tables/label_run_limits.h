@@ -6,13 +6,11 @@
 #include <array>
 #include <cstdint>
 #include <map>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
-#include "model/feed_limit.h"
-#include "model/label_run.h"
+#include "model/guard_settings.h"
 
 namespace neurocut::tools {
 
@@ -41,6 +39,8 @@ class LabelRunProfile {
   LabelPosition position() const { return position_; }
 
  private:
+  bool GetRareLabel() const;
+
   model::LabelRun run_;
   LabelPosition position_;
   // Indexed by label.
@@ -59,16 +59,28 @@ using RowDescriber = absl::FunctionRef<std::string(size_t index)>;
 // and the remedies.
 Status CheckLabelRuns(const model::LabelRunLimits& limits, model::LabelRun preceding_run,
                       const std::vector<bool>& labels, RowDescriber describe_row);
-// Fails with kInvalidArgument if `labels` are a single-label feed that exceeds `available_rows`.
-// The cluster does not refuse the batches of a file for its feed limit.
-Status CheckFeedLimit(const model::FeedLimit& limit, uint64_t available_rows,
-                      const std::vector<bool>& labels, std::span<const float> weights,
-                      RowDescriber describe_row);
-// Both checks, with the limits and the state that the cluster has now.
-Status CheckLabelRuns(BlockingClient& client, const std::vector<bool>& labels,
-                      std::span<const float> weights, RowDescriber describe_row);
 
-// The weight, in rows, that the cluster's feed limit has taken from learned rows so far.
-StatusOr<uint64_t> FetchDiscountedRows(BlockingClient& client);
+// A cluster's limits and their state. See wire::GuardReport.
+struct LabelGuards {
+  model::LabelRunLimits run_limits{};
+  model::LabelRun run;
+  model::FeedLimit feed_limit;
+  uint64_t feed_available_rows = 0;
+  uint64_t feed_max_common_run = 0;
+};
+
+struct FileLabels {
+  std::vector<bool> labels;
+  std::vector<float> weights;  // As in model/sample_weights.h.
+  bool has_event_times = false;
+};
+
+StatusOr<LabelGuards> FetchLabelGuards(BlockingClient& client);
+// Those of a new cluster.
+LabelGuards MakeLabelGuards(const model::GuardSettings& settings);
+// CheckLabelRuns, and the feed limit for the rows as a whole. The cluster does not apply the feed
+// limit to the batches of a file.
+Status CheckFileLabels(const LabelGuards& guards, const FileLabels& rows,
+                       RowDescriber describe_row);
 
 }  // namespace neurocut::tools

@@ -83,9 +83,9 @@ class Replayer {
     return OkStatus();
   }
 
-  LossSums ApplyStep(std::span<const BatchRef> batches) {
+  LossSums ApplyStep(Version version, std::span<const BatchRef> batches) {
     const std::vector<model::LabelledRows> rows = GenerateRows(batches);
-    UseArithmeticOf(batches);
+    UseArithmeticOf(version, batches);
     const reference::ReferenceStepResult result = state_.reference->ApplyStep(rows);
     const reference::ReferenceStepResult baseline_result = state_.baseline->ApplyStep(rows);
     std::vector<LossSums> batch_losses(batches.size());
@@ -159,12 +159,27 @@ class Replayer {
   }
 
   // Histories from before and after an upgrade differ. Those of formats 1 and 2 have no version.
-  void UseArithmeticOf(std::span<const BatchRef> batches) {
+  void UseArithmeticOf(Version version, std::span<const BatchRef> batches) {
     if (batches.empty()) return;
     state_.reference->SetArithmeticVersion(
         std::max(batches.front().source->content.arithmetic_version(),
                  model::kFirstArithmeticVersion),
         state_.network.settings().output_bias_rate);
+    state_.reference->SetLabelWeights(HasFullLabelWeights(version, batches.front().source->content)
+                                          ? std::optional(model::kFullLabelWeights)
+                                          : std::nullopt);
+  }
+
+  // A history of cluster version 4 has the weights of model/feed_discount.h, until an upgrade is
+  // finalized during its run.
+  bool HasFullLabelWeights(Version version, const history::History& history) const {
+    if (history.has_full_label_weights()) return true;
+    const Version first_version(
+        history.status_samples().empty() ? 0 : history.status_samples(0).version());
+    return std::ranges::any_of(timeline_.admin_actions, [&](const auto& action) {
+      return action.second.kind() == wire::AdminRequest::FINALIZE_UPGRADE &&
+             first_version < action.first && action.first < version;
+    });
   }
 
   // Trains new models on the steps that led to `version`, so no logic of a rollback is shared with
@@ -182,7 +197,7 @@ class Replayer {
                                  steps.upper_bound(Version(versions.last)))) {
         const std::vector<model::LabelledRows> rows = GenerateRows(batches);
         UseRatesAt(step_version);
-        UseArithmeticOf(batches);
+        UseArithmeticOf(step_version, batches);
         state_.reference->ApplyStep(rows);
         state_.baseline->ApplyStep(rows);
       }
@@ -296,7 +311,8 @@ Status ReplayTimeline(const Timeline& timeline, const ReplayOptions& options, Re
   // Empty steps change nothing, so they are skipped.
   for (const auto& [version, records] : timeline.versions) {
     RETURN_IF_ERROR(replayer.ApplyAdminActions(version));
-    if (!records.batches.empty()) state.step_losses[version] = replayer.ApplyStep(records.batches);
+    if (!records.batches.empty())
+      state.step_losses[version] = replayer.ApplyStep(version, records.batches);
     if (options.score_sample.Includes(version)) replayer.CheckScores(records.scores);
     for (const SampleRef sample : records.samples) replayer.CheckDigest(sample);
     state.last_version = std::max(state.last_version.value_or(version), version);

@@ -279,12 +279,14 @@ def test_batch_that_is_held_across_a_rollback_is_not_applied(stream):
     stream.check_model()
 
 
-def test_run_of_one_label_drops_no_row(create_stream):
+def test_run_of_one_label_stops_its_partition_until_it_is_declared_complete(create_stream):
     guards = "[guards]\nmax_positive_run = 10\nfeed_burst_rows = 5\nfeed_interval_rows = 50\n"
     stream = create_stream(ScriptedBroker(), ROW_TRACKING_MODEL + guards)
     (partition,) = stream.broker.create_topic("payments")
     partition.append_values([row | {"fraud": 1} for row in stream.rows.create_rows(250)])
-    assert "Learned 250 rows, 250 positive" in stream.run_ingest()
+    assert "that declaration is --assume-complete" in stream.run_ingest(exit_status=1)
+    assert stream.cluster.get_gateway().get_model_state()[1] <= 10
+    stream.run_ingest("--assume-complete")
     assert stream.cluster.get_gateway().get_model_state()[1] == 250
 
 

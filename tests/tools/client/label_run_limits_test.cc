@@ -77,11 +77,51 @@ TEST(LabelRunLimitsTest, FeedLimitFollowsTheRarerLabelAndItsBurstsButNotAGroup) 
     for (int index = 0; index < appended_row_count; ++index) profile.AddRow(rare_label);
     return profile.DeriveFeedLimit();
   };
-  EXPECT_EQ(derive_limit(true, 0), (model::FeedLimit{true, 8, 1200}));
-  EXPECT_EQ(derive_limit(false, 0), (model::FeedLimit{false, 8, 1200}));
+  EXPECT_EQ(derive_limit(true, 0), (model::FeedLimit{true, 20, 1200}));
+  EXPECT_EQ(derive_limit(false, 0), (model::FeedLimit{false, 20, 1200}));
   EXPECT_EQ(derive_limit(true, 25), (model::FeedLimit{true, 50, 960}));
-  EXPECT_EQ(derive_limit(true, 400), (model::FeedLimit{true, 8, 240}));
+  EXPECT_EQ(derive_limit(true, 400), (model::FeedLimit{true, 20, 240}));
   EXPECT_EQ(LabelRunProfile().DeriveFeedLimit(), model::FeedLimit());
+}
+
+TEST(LabelRunLimitsTest, LimitsOfAWeightedSampleAdmitTheTrafficThatItStandsFor) {
+  LabelRunProfile profile;
+  for (int index = 0; index < 3000; ++index) {
+    const bool label = index % 3 != 0;
+    profile.AddRow(label, label ? 1 : 1000);
+  }
+  EXPECT_EQ(profile.DeriveLimits()[0], 150 * 500);
+  EXPECT_EQ(profile.DeriveFeedLimit(), (model::FeedLimit{true, 20, 2000}));
+}
+
+TEST(LabelRunLimitsTest, ClassWeightsDoNotChangeTheRarerLabel) {
+  LabelRunProfile profile;
+  for (int index = 0; index < 10'100; ++index) {
+    const bool label = index % 101 == 0;
+    profile.AddRow(label, label ? 200 : 1);
+  }
+  EXPECT_EQ(profile.DeriveLimits(), (model::LabelRunLimits{15'000, 150}));
+  EXPECT_EQ(profile.DeriveFeedLimit(), (model::FeedLimit{true, 20 * 200, 2}));
+}
+
+TEST(LabelRunLimitsTest, FileIsJudgedAsAWhole) {
+  const LabelGuards guards =
+      MakeLabelGuards({.run_limits = {15'000, 150}, .feed_limit = {true, 20, 400}});
+  const auto is_admitted = [&](size_t negative_count, size_t positive_count, int repeat_count,
+                               bool has_event_times) {
+    FileLabels rows{.has_event_times = has_event_times};
+    for (int index = 0; index < repeat_count; ++index) {
+      rows.labels.insert(rows.labels.end(), positive_count, true);
+      rows.labels.insert(rows.labels.end(), negative_count, false);
+    }
+    return CheckFileLabels(guards, rows, [](size_t) { return std::string(); }).ok();
+  };
+  EXPECT_TRUE(is_admitted(7, 3, 500, false));
+  EXPECT_TRUE(is_admitted(1, 1, 500, true));
+  EXPECT_FALSE(is_admitted(1, 1, 500, false));
+  EXPECT_FALSE(is_admitted(2, 5, 100, true));
+  EXPECT_TRUE(is_admitted(10'000, 1, 2, false));
+  EXPECT_FALSE(is_admitted(10'000, 0, 1, true));
 }
 
 TEST(LabelRunLimitsTest, OneLabelGivesNoLimits) {
