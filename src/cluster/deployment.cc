@@ -148,13 +148,16 @@ Status MoveNodes(const fs::path& directory, const std::string& old_host,
   if (!hosts.contains(old_host)) {
     return MakeError(StatusCode::kNotFound, "the cluster has no node on host '{}'", old_host);
   }
-  // Merging two hosts would change the failure domains, which running nodes cannot reload.
-  if (new_host != old_host &&
-      (hosts.contains(new_host) || ListHosts(GetFirstConfig(config)).contains(new_host))) {
+  // Merging two hosts would change the failure domains, which are part of the layout id.
+  if (new_host != old_host && hosts.contains(new_host)) {
     return MakeError(StatusCode::kAlreadyExists, "the cluster already uses host '{}'", new_host);
   }
   for (NodeConfig& node : config.nodes) {
-    if (node.host != old_host) continue;
+    if (node.host != old_host) {
+      // Removed nodes count in the layout id too, so they swap hosts with the moved ones.
+      if (node.host == new_host) node.host = old_host;
+      continue;
+    }
     if (!node.is_present()) {
       node.host = new_host;
       continue;

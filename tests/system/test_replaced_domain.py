@@ -60,3 +60,17 @@ def test_new_host_may_lose_its_disks(
     shutil.rmtree(cluster.get_host_directory(new_host) / "data")
     cluster.start()
     assert gateway.get_model_state() == state
+
+
+def test_host_of_a_removed_server_replaces_another(tmp_path, manage_cluster, payment_model):
+    cluster = manage_cluster(MachineCluster(tmp_path / "cluster"))
+    initialize_one_zone(cluster, payment_model)
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(1))
+    old_host, freed_host = (cluster.nodes[name]["host"] for name in ("server-1", "server-2"))
+    run_neurocut("cluster", "remove", "server-2", deployment=cluster.output_directory)
+    cluster.kill_nodes("server-1", "server-2")
+    cluster.replace_host(old_host, freed_host)
+    cluster.copy_cluster_file()
+    cluster.start_nodes("server-1")
+    cluster.poll_status_until_healthy()
