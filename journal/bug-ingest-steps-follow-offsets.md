@@ -6,6 +6,6 @@ Found by a model testing the clients.
 
 **Cause.** Offsets were taken for counts of learned rows, although they include deleted and skipped messages.
 
-**Fix.** The count is at most the rows that the model had at the start, plus those of this process. It costs one status query.
+**Fix.** The count omits the offsets that retention has deleted, and those that this process has skipped. Offsets that an earlier process skipped still count. A first fix took the model's row count from the status, which needs the monitor right, and so failed with a train token.
 
-**Test.** `test_step_size_does_not_depend_on_deleted_offsets`.
+**Test.** `test_step_size_does_not_depend_on_unlearned_offsets` and `test_train_right_suffices`.

@@ -129,13 +129,14 @@ void AddLabelJoinOptions(CLI::App& command, IngestArguments& arguments) {
 }
 
 void AddRecoveryOptions(CLI::App& command, IngestArguments& arguments) {
-  CLI::Option* replay = command
-                            .add_option("--replay-undone", arguments.replay_version,
-                                        "Learn again what rollbacks up to this version have undone")
-                            ->check(CLI::NonNegativeNumber);
+  CLI::Option* replay =
+      command
+          .add_option("--replay-undone", arguments.replay_version,
+                      "Learn again what the last rollback, which has this version, has undone")
+          ->check(CLI::NonNegativeNumber);
   command
       .add_option("--skip-undone", arguments.skip_version,
-                  "Continue without what rollbacks up to this version have undone")
+                  "Continue without what the last rollback, which has this version, has undone")
       ->check(CLI::NonNegativeNumber)
       ->excludes(replay);
   command

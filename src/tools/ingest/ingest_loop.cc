@@ -21,14 +21,6 @@ constexpr Duration kMaxLabelQueryWait = 50ms;
 // Slow gateways then still leave time for the group and the other partitions.
 constexpr Duration kMaxPlanningTime = 5s;
 
-// Returns 0 if no gateway knows it.
-StatusOr<uint64_t> FetchAppliedRowCount(BlockingClient& cluster) {
-  return ConvertResponse(cluster.FetchStatus(), [](const nlohmann::json& json) {
-    const nlohmann::json& count = json.at("applied_rows");
-    return count.is_null() ? 0 : count.get<uint64_t>();
-  });
-}
-
 }  // namespace
 
 Status IngestLoop::RunUntilStopped() {
@@ -74,11 +66,8 @@ StatusOr<bool> IngestLoop::RunIteration() {
 
 Status IngestLoop::RecordStream(TimePoint now) {
   if (is_stream_recorded_ || now < record_retry_time_) return OkStatus();
-  const std::optional<Status> result = record_task_.Run([this]() -> Status {
-    RETURN_IF_ERROR(parts_.context.record.CheckBrokerCluster());
-    ASSIGN_OR_RETURN(initial_row_count_, FetchAppliedRowCount(parts_.context.cluster));
-    return OkStatus();
-  });
+  const std::optional<Status> result =
+      record_task_.Run([this] { return parts_.context.record.CheckBrokerCluster(); });
   if (!result) return OkStatus();
   is_stream_recorded_ = result->ok();
   if (!IsTransient(*result)) return *result;
@@ -178,17 +167,17 @@ Status IngestLoop::BuildStep(TimePoint now) {
 
 uint64_t IngestLoop::ChooseStepRows() const {
   if (const std::optional<uint32_t> step_rows = parts_.context.options.step_rows) return *step_rows;
-  uint64_t applied_count = 0;
-  uint64_t offset_count = 0;
+  int64_t applied_count = 0;
+  uint64_t lag = 0;
   for (const auto& [index, feed] : feeds_) {
-    applied_count += feed.applied_end_offset();
-    offset_count += feed.GetEndOffset();
+    applied_count += feed.CountAppliedOffsets();
+    lag += feed.GetEndOffset() - feed.applied_end_offset();
   }
-  // Offsets also count the messages that were deleted or skipped.
-  const auto [negative_count, positive_count] = parts_.context.counts.learned_rows;
+  const IngestCounts& counts = parts_.context.counts;
   const uint64_t earlier_count =
-      std::min(applied_count, initial_row_count_ + negative_count + positive_count);
-  return ChooseStreamStepRows(earlier_count, earlier_count + offset_count - applied_count);
+      std::max<int64_t>(applied_count - static_cast<int64_t>(counts.skipped_offsets),
+                        static_cast<int64_t>(counts.learned_rows[0] + counts.learned_rows[1]));
+  return ChooseStreamStepRows(earlier_count, earlier_count + lag);
 }
 
 Status IngestLoop::SendBatches(TimePoint now) {

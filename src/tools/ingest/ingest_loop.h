@@ -57,7 +57,6 @@ class IngestLoop {
   TimePoint field_retry_time_ = kDistantPast;  // The fields are not queried before it.
   bool is_stream_recorded_ = false;
   TimePoint record_retry_time_ = kDistantPast;
-  uint64_t initial_row_count_ = 0;  // What the model had learned when the stream was recorded.
   bool has_read_labels_ = false;
   BackgroundTask record_task_;
   // While it is suspended, the join is partly updated, and must decide no row's label.

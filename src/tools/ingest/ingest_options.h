@@ -27,7 +27,7 @@ struct TopicPartition {
 
 using KafkaProperties = std::vector<std::pair<std::string, std::string>>;
 
-// What to do with the offsets that rollbacks up to `version` have undone.
+// What to do with the offsets that rollbacks have undone. `version` is that of the last one.
 struct RollbackDecision {
   uint64_t version = 0;
   bool is_replay = false;

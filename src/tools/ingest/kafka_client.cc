@@ -22,6 +22,21 @@ constexpr Duration kStopTimeout = 1s;
 // During a longer pause, a partition's leader may have changed and changed back.
 constexpr Duration kMaxPollInterval = 10s;
 
+struct RequiredProperty {
+  const char* key;
+  std::string_view value;
+  std::string_view effect;  // Of another value.
+};
+
+constexpr auto kRequiredProperties = std::to_array<RequiredProperty>({
+    // Without version negotiation, librdkafka fetches in a format that marks no aborted
+    // transaction.
+    {"api.version.request", "true", "aborted rows could be learned"},
+    {"api.version.fallback.ms", "0", "aborted rows could be learned"},
+    {"enable.sasl.oauthbearer.unsecure.jwt", "false",
+     "librdkafka crashes when it renews the token"},
+});
+
 // Runs on librdkafka's threads.
 void PrintLogLine(const rd_kafka_t* /*handle*/, int /*level*/, const char* facility,
                   const char* text) {
@@ -50,14 +65,12 @@ StatusOr<Configuration> CreateConfiguration(const KafkaProperties& properties, b
     }
     return MakeError(kInvalid, "librdkafka refuses the value of the property {}", key);
   }
-  // Without version negotiation, librdkafka fetches in a format that marks no aborted transaction.
-  for (const auto& [key, required_value] :
-       {std::pair("api.version.request", "true"), {"api.version.fallback.ms", "0"}}) {
+  for (const auto& [key, required_value, effect] : kRequiredProperties) {
     size_t size = text.size();
     rd_kafka_conf_get(configuration.get(), key, text.data(), &size);
-    if (std::string_view(text.data()) == required_value) continue;
-    return MakeError(kInvalid, "the Kafka property {} must be {}, or aborted rows could be learned",
-                     key, required_value);
+    if (text.data() == required_value) continue;
+    return MakeError(kInvalid, "the Kafka property {} must be {}, or {}", key, required_value,
+                     effect);
   }
   return configuration;
 }

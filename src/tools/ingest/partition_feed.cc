@@ -72,6 +72,7 @@ Status PartitionFeed::OpenFeed() {
   segments_ = std::move(plan.segments);
   no_rollback_after_ = plan.no_rollback_after;
   applied_end_offset_ = open_batch_end_ = segments_.front().offsets.begin;
+  first_retained_offset_ = std::min(first_retained_offset_, plan.retained_offsets.begin);
   end_offset_ = plan.retained_offsets.end;
   plan_time_ = BootClock::now();
   transient_error_ = OkStatus();

@@ -57,6 +57,10 @@ class PartitionFeed {
   // These are 0 until the feed has opened.
   int64_t applied_end_offset() const { return applied_end_offset_; }
   int64_t GetEndOffset() const;
+  // Without those that retention had deleted when the feed first opened.
+  int64_t CountAppliedOffsets() const {
+    return std::max<int64_t>(0, applied_end_offset_ - first_retained_offset_);
+  }
 
  private:
   // Whether no message can be read before PrepareReading has succeeded.
@@ -105,6 +109,7 @@ class PartitionFeed {
   TimePoint retry_time_ = kDistantPast;
   TimePoint plan_time_ = kDistantPast;           // When the cluster last confirmed the plan.
   TimePoint preparation_time_ = kDistantFuture;  // Since when NeedsPreparation has held.
+  int64_t first_retained_offset_ = kUnboundedOffset;
   int64_t applied_end_offset_ = 0;
   int64_t end_offset_ = 0;  // When the feed opened or stopped.
 

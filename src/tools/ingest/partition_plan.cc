@@ -106,7 +106,11 @@ StatusOr<CheckedPlan> FetchCheckedPlan(IngestContext& context, int32_t partition
   CheckedPlan checked{MarkSkippedSegments(plan, partition_index, options), plan.version, after};
   if (plan.HasUndoneOffsets()) {
     const std::optional<RollbackDecision>& decision = options.rollback_decision;
-    if (!decision || decision->version > plan.version) return MakeRollbackError(context);
+    // A restored cluster reuses versions, so an earlier incident's version may be a higher one.
+    ASSIGN_OR_RETURN(const wire::LearnedRowsReply reply, QueryLearnedRows(context.cluster));
+    if (!decision || decision->version != reply.last_rollback_version()) {
+      return MakeRollbackError(context);
+    }
     // The cluster thus refuses to apply the decision to a later rollback.
     checked.no_rollback_after = decision->version;
     RETURN_IF_ERROR(CheckReplayIsExact(checked.segments, plan, partition, options));
@@ -119,10 +123,10 @@ Status MakeRollbackError(IngestContext& context) {
   const std::string& topic = context.options.topic;
   ASSIGN_OR_RETURN(const int32_t partition_count, context.brokers.FetchPartitionCount(topic));
   std::vector<std::string> ranges;
-  uint64_t version = UINT64_MAX;
+  // In this order, the error lists all offsets that a decision about that rollback covers.
+  ASSIGN_OR_RETURN(const wire::LearnedRowsReply reply, QueryLearnedRows(context.cluster));
   for (int32_t index = 0; index < partition_count; ++index) {
     ASSIGN_OR_RETURN(const PartitionPlan plan, context.record.FetchPlan(index));
-    version = std::min(version, plan.version);
     for (const Segment& segment : plan.segments) {
       if (segment.generation > 0)
         ranges.push_back(context.options.FormatSkipOption({topic, index}, segment.offsets));
@@ -133,7 +137,7 @@ Status MakeRollbackError(IngestContext& context) {
                    "a rollback has undone the offsets {0}. To learn them again, give "
                    "--replay-undone {1}, and --skip-offsets for each bad range. To continue "
                    "without them, give --skip-undone {1}",
-                   fmt::join(ranges, " "), version);
+                   fmt::join(ranges, " "), reply.last_rollback_version());
 }
 
 }  // namespace neurocut::tools::ingest

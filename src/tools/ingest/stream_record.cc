@@ -127,8 +127,7 @@ StatusOr<bool> StreamRecord::FetchHasUndecidedRollback() {
   ASSIGN_OR_RETURN(const wire::LearnedRowsReply reply, QueryLearnedRows(client_));
   const uint64_t version = reply.last_rollback_version();
   const std::optional<RollbackDecision>& decision = options_.rollback_decision;
-  if (version == checked_rollback_version_ ||
-      (decision && version <= decision->version && decision->version <= reply.version())) {
+  if (version == checked_rollback_version_ || (decision && version == decision->version)) {
     return false;
   }
   ASSIGN_OR_RETURN(const int32_t partition_count, brokers_.FetchPartitionCount(options_.topic));

@@ -55,19 +55,22 @@ def test_new_leader_must_have_the_learned_messages(create_stream, is_truncated):
     stream.check_model()
 
 
-def test_truncation_after_a_repeated_disconnect_is_found(stream):
+def test_truncation_after_a_repeated_disconnect_is_found(create_stream):
     """librdkafka reports no error that equals the previous one within 30 s."""
-    (partition,) = stream.broker.create_topic("payments")
-    fetch_version, handle_fetch = stream.broker.handlers[REQUEST_KEYS["Fetch"]]
+    stream = create_stream(ScriptedCluster())
+    # The idle partition keeps another connection open, so that never all brokers are down.
+    partition, _ = stream.broker.create_topic("payments", 2)
+    handlers = stream.broker.nodes[1].handlers
+    fetch_version, handle_fetch = handlers[REQUEST_KEYS["Fetch"]]
     replacements = []
 
     def replace_log_or_fetch(request):
         if not replacements:
             return handle_fetch(request)
-        stream.broker.topics["payments"] = [replacements.pop()]
+        stream.broker.topics["payments"][0] = replacements.pop()
         raise ConnectionResetError
 
-    stream.broker.handlers[REQUEST_KEYS["Fetch"]] = fetch_version, replace_log_or_fetch
+    handlers[REQUEST_KEYS["Fetch"]] = fetch_version, replace_log_or_fetch
     partition.append_values(stream.rows.create_rows(10))
     ingest = stream.start_ingest()
     for round_number in 1, 2, 3:
@@ -227,6 +230,7 @@ def test_corrupt_record_batch_can_be_skipped(create_stream, corrupt_index):
         ("security.protocol=SSL sasl.password=c2VjcmV0", "the property security.protocol"),
         ("api.version.request=false", "aborted rows"),
         ("api.version.fallback.ms=60000", "aborted rows"),
+        ("enable.sasl.oauthbearer.unsecure.jwt=true", "crashes"),
     ],
 )
 def test_error_in_the_options_file_names_its_line_and_no_value(tmp_path, line, cause):
@@ -247,12 +251,40 @@ def test_invalid_sasl_options_print_no_value(stream, tmp_path):
     assert "c2VjcmV0" not in stream.run_ingest(kafka_options_file=options_file, exit_status=1)
 
 
-@pytest.mark.parametrize("first_offset", [0, 10**9])
-def test_step_size_does_not_depend_on_deleted_offsets(stream, first_offset):
+@pytest.mark.parametrize(("first_offset", "skipped_count"), [(0, 0), (10**9, 0), (0, 200_000)])
+def test_step_size_does_not_depend_on_unlearned_offsets(stream, first_offset, skipped_count):
     (partition,) = stream.broker.create_topic("payments")
     partition.start_offset = partition.end_offset = first_offset
+    for _ in range(skipped_count // 10_000):
+        partition.append_values(10_000 * [b'{"key": "old", "fraud": 0}'], OLD_TIMESTAMP)
     partition.append_values(stream.rows.create_rows(3000))
-    stream.run_ingest()
+    gateway = stream.cluster.get_gateway()
+    skip_option = {"skip_offsets": f"payments:0:0-{skipped_count - 1}"} if skipped_count else {}
+    stream.run_ingest(**skip_option)
     stream.check_model()
     # Each step of 100 rows has a version of its own.
-    assert stream.cluster.get_gateway().fetch_json("/v1/producers/any")["version"] >= 30
+    assert gateway.fetch_json("/v1/producers/any")["version"] >= 30
+
+
+def test_rollback_decision_covers_only_its_rollback(stream):
+    """A version above that of the rollback may be left from a cluster before its restore."""
+    (partition,) = stream.broker.create_topic("payments")
+    partition.append_values(stream.rows.create_rows(10))
+    stream.run_ingest()
+    stream.cluster.run_client("rollback", to_version=0)
+    version = int(re.search(r"--replay-undone (\d+)", stream.run_ingest(exit_status=1))[1])
+    gateway = stream.cluster.get_gateway()
+    for sequence in range(3):
+        batch = {"producer_id": "other", "sequence": sequence, "last_sequence": sequence}
+        assert gateway.send_until_decided("/v1/train", batch).status_code == 200
+    error = stream.run_ingest(replay_undone=version + 1, exit_status=1)
+    assert f"--replay-undone {version}," in error
+    assert "Learned 10 rows" in stream.run_ingest(replay_undone=version)
+    stream.check_model()
+
+
+def test_train_right_suffices(create_stream):
+    stream = create_stream(ScriptedBroker(), secure=True)
+    (partition,) = stream.broker.create_topic("payments")
+    partition.append_values(stream.rows.create_rows(10))
+    assert "Learned 10 rows" in stream.run_ingest(**stream.cluster.get_client_options("train"))

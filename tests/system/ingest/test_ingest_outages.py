@@ -202,23 +202,22 @@ def test_deleted_topic_does_not_prevent_the_exit(stream):
     stream.check_model()
 
 
-def test_stopped_partition_fetches_and_learns_nothing(create_stream):
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_stopped_partition_fetches_and_learns_nothing(create_stream, is_refused):
     model = ROW_TRACKING_MODEL.replace("dense_neurons = 0", "max_visits_per_row = 40")
     stream = create_stream(ScriptedBroker(), model)
     stopped, _ = stream.broker.create_topic("payments", 2)
     rows = stream.rows.create_rows(2000)
-    rows[5]["amount"] = 12  # The cluster refuses this row.
+    rows[5] = rows[5] | {"amount": 12} if is_refused else b"bad"
     stopped.append_values(rows)
     ingest = stream.start_ingest(step_rows=10)
-    ingest.wait_for_output("Stopped payments:0")
-    # Each of these takes a query of the idle partition, after which the plan has been checked too.
-    observed_ranges = []
-    for _ in range(2):
-        stopped.append_values(stream.rows.create_rows(1))
-        applied_end = stream.fetch_ranges()[-1][1] + 1
-        ingest.wait_for_metric(format_series("lag_offsets", 0), stopped.end_offset - applied_end)
-        observed_ranges.append(stream.fetch_ranges())
-        fetched_offsets = []
-        stopped.read_batches = lambda offset, *_, log=fetched_offsets: log.append(offset) or b""
-    assert observed_ranges[0] == observed_ranges[1]
+    # These lines are 5 s apart, and an idle partition checks its plan every 3 s.
+    ingest.wait_for_output("(?s)Stopped payments:0.*rows/s")
+    ranges = stream.fetch_ranges()
+    fetched_offsets = []
+    stopped.read_batches = lambda offset, *_: fetched_offsets.append(offset) or b""
+    stopped.append_values(stream.rows.create_rows(1))
+    ingest.wait_for_output("(?s)Stopped payments:0.*rows/s.*rows/s")
+    assert stream.fetch_ranges() == ranges
     assert fetched_offsets == []
+    ingest.wait_for_metric(format_series("lag_offsets", 0), stopped.end_offset - ranges[-1][1] - 1)
