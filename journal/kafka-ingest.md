@@ -47,9 +47,9 @@ The first design closed a window when every labels partition had a later message
 - An added labels partition is unknown to the reader. So the partition count is queried after the reads, before the watermark advances.
 - Retention deletes labels before a new process reads them.
 - A feed resumes after a stall, and its first label has the present Kafka timestamp while the backlog is still on its way. Letting only heartbeats close windows would be simplest, but would stall
-  a busy feed that sends none. So labels after a gap count only after a heartbeat or an hour. A backlog that takes longer than that to send still needs `--time-field`.
+  a busy feed that sends none. So labels after a gap count only after a heartbeat or an hour. That hour [proved too weak](label-feed-completeness.md).
 - The labels topic is newer than the payments, as on a first run. Its first heartbeat closed every old window, and all of that history was learned as good. A feed that begins with a backlog looks the same,
-  so such a row now stops its partition until the user declares which it is. Stopping every row from before the first message would stop each ordinary start, whose first chargeback comes days after the first payment.
+  so such a row now stops its partition until the user declares which it is. Stopping every row from before the first message would stop each ordinary start, whose first chargeback comes days after the first payment. [It does so now](label-feed-completeness.md#the-feeds-beginning).
 - A payment that has `"fraud": 1` itself got the default 0, because the join left that key out. Its own label now replaces the default.
 
 ## Speed

@@ -16,6 +16,7 @@ import sys
 import tempfile
 import threading
 import time
+import urllib.request
 from pathlib import Path
 
 import numpy as np
@@ -121,14 +122,16 @@ def start_discarding_proxy(gateway: Gateway) -> str:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             if batch := re.match(rb'{"producer_id":"(.*?)".{0,50}?(\d+),"no_rollback', body):
                 last_sequences[f"/v1/producers/{batch[1].decode()}"] = int(batch[2])
-                reply: dict[str, object] = {"duplicate": False}
+                content = json.dumps({"duplicate": False}).encode()
             else:
-                reply = gateway.fetch_json(self.path, body or None)
+                data = body if self.command == "POST" else None
+                with urllib.request.urlopen(gateway.url + self.path, data) as response:
+                    content = response.read()
             if self.path in last_sequences:
-                reply["ranges"] = [{"first": 0, "last": last_sequences[self.path]}]
-            text = json.dumps(reply)
-            header = f"HTTP/1.1 200 OK\r\nContent-Length: {len(text)}\r\n\r\n"
-            self.wfile.write((header + text).encode())
+                ranges = [{"first": 0, "last": last_sequences[self.path]}]
+                content = json.dumps(json.loads(content) | {"ranges": ranges}).encode()
+            header = f"HTTP/1.1 200 OK\r\nContent-Length: {len(content)}\r\n\r\n"
+            self.wfile.write(header.encode() + content)
 
         do_GET = do_POST  # noqa: N815
 

@@ -23,3 +23,16 @@ def create_stream(start_cluster, tmp_path):
 @pytest.fixture
 def stream(create_stream):
     return create_stream(ScriptedBroker())
+
+
+@pytest.fixture
+def join(stream, tmp_path):
+    stream.options |= {
+        "labels_topic": "chargebacks",
+        "id_field": "id",
+        "time_field": "time",
+        "label_delay": "7d",
+        "default_label": 0,
+        "label_directory": tmp_path / "labels",
+    }
+    return stream

@@ -7,50 +7,15 @@ import time
 
 import pytest
 from harness.kafka_broker import Partition
-
-START = 1_700_000_000
-DAY = 86_400
-
-
-@pytest.fixture
-def join(stream, tmp_path):
-    stream.options |= {
-        "labels_topic": "chargebacks",
-        "id_field": "id",
-        "time_field": "time",
-        "label_delay": "7d",
-        "default_label": 0,
-        "label_directory": tmp_path / "labels",
-    }
-    return stream
-
-
-def append_payments(stream, partition, day, row_count, **fields):
-    """Returns the rows with their true labels, which the messages lack."""
-    rows = stream.rows.create_rows(row_count, is_expected=False)
-    fields["time"] = START + day * DAY
-    partition.append_values({"key": row["key"], "id": row["key"]} | fields for row in rows)
-    return rows
-
-
-def append_labels(partition, day, rows):
-    fields = {"time": START + day * DAY}
-    partition.append_values({"id": row["key"], "fraud": row["fraud"]} | fields for row in rows)
-
-
-def append_heartbeat(partition, day):
-    partition.append_values([{"time": START + day * DAY}])
-
-
-def create_labels_topic(stream, partition_count=1):
-    """The feed begins with the first payment."""
-    partitions = stream.broker.create_topic("chargebacks", partition_count)
-    append_heartbeat(partitions[0], 0)
-    return partitions
-
-
-def select_frauds(rows):
-    return [row for row in rows if row["fraud"]]
+from harness.late_labels import (
+    DAY,
+    START,
+    append_heartbeat,
+    append_labels,
+    append_payments,
+    create_labels_topic,
+    select_frauds,
+)
 
 
 def test_stalled_labels_partition_stops_training(join):
@@ -172,6 +137,25 @@ def test_backlog_of_a_resumed_feed_closes_no_window_before_its_heartbeat(join):
     labels.append_values([{}])
     join.run_ingest()
     join.rows.expect_rows(rows)
+    join.check_model()
+
+
+def test_own_label_id_and_time_match_in_any_letter_case(join):
+    (payments,) = join.broker.create_topic("payments")
+    (labels,) = create_labels_topic(join)
+    own_rows, joined_rows = join.rows.create_rows(30), join.rows.create_rows(30)
+    payments.append_values(
+        {"key": row["key"], "Id": row["key"], "TIME": START, " Fraud": row["fraud"]}
+        for row in own_rows
+    )
+    payments.append_values(
+        {"key": row["key"], "id": row["key"], "ID": 1, "time": START} for row in joined_rows
+    )
+    labels.append_values(
+        {"ID": row["key"], "Time": START, "FRAUD": 1} for row in select_frauds(joined_rows)
+    )
+    labels.append_values([{"Time": START + 8 * DAY}])
+    join.run_ingest()
     join.check_model()
 
 
