@@ -88,6 +88,8 @@ StatusOr<bool> IngestLoop::ReadLabels() {
 
 StatusOr<bool> IngestLoop::UpdateFields(TimePoint now) {
   if (now < field_retry_time_) return false;
+  std::map<int32_t, int64_t> end_offsets;
+  for (const auto& [index, feed] : feeds_) end_offsets[index] = feed.GetEndOffset();
   const StatusOr<bool> has_added_field = parts_.fields.UpdateFields();
   if (IsTransient(has_added_field.status())) {
     parts_.reporter.NoteTransientError(has_added_field.status());
@@ -95,10 +97,12 @@ StatusOr<bool> IngestLoop::UpdateFields(TimePoint now) {
     return false;
   }
   RETURN_IF_ERROR(has_added_field.status());
-  if (!*has_added_field) return true;
-  // The parsed rows lack the field.
-  for (auto& [index, feed] : feeds_) feed.CloseFeed();
-  return false;
+  for (auto& [index, feed] : feeds_) {
+    feed.set_field_check_offset(end_offsets[index]);
+    // The parsed rows lack the field.
+    if (*has_added_field) feed.CloseFeed();
+  }
+  return !*has_added_field;
 }
 
 Status IngestLoop::UpdateFeeds(TimePoint now) {
@@ -181,11 +185,12 @@ uint64_t IngestLoop::ChooseStepRows() const {
 }
 
 Status IngestLoop::SendBatches(TimePoint now) {
-  const auto has_batch = [now](const PartitionFeed& feed) { return feed.HasUnsentBatch(now); };
-  if (std::ranges::none_of(feeds_ | std::views::values, has_batch)) return OkStatus();
-  // The query follows the reads, so it shows each field that was added before a message was sent.
-  ASSIGN_OR_RETURN(const bool has_all_fields, UpdateFields(now));
-  if (!has_all_fields) return OkStatus();
+  const auto needs_check = [now](const PartitionFeed& feed) { return feed.NeedsFieldCheck(now); };
+  if (std::ranges::any_of(feeds_ | std::views::values, needs_check)) {
+    // The query follows the reads, so it shows each field that was added before a message was sent.
+    ASSIGN_OR_RETURN(const bool has_all_fields, UpdateFields(now));
+    if (!has_all_fields) return OkStatus();
+  }
   for (auto& [index, feed] : feeds_) {
     while (std::optional<StreamBatch> batch = feed.TakeUnsentBatch(now)) {
       const std::string producer_id =

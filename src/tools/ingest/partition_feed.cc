@@ -48,6 +48,8 @@ Status PartitionFeed::PrepareReading() {
   if (segments_.empty()) return OpenFeed();
   if (const Segment segment = segments_.front(); segment.is_skipped) {
     ASSIGN_OR_RETURN(read_mark_, FetchReadMark(context_.brokers, partition_, segment.offsets.end));
+    RETURN_IF_ERROR(context_.record.RecordSkippedOffsets(partition_.index, segment.offsets,
+                                                         no_rollback_after_));
     open_batch_.skipped_offset_count += segment.offsets.end - segment.offsets.begin;
     FinishBatchAt(segment.offsets.end);
     return OkStatus();
@@ -106,6 +108,7 @@ void PartitionFeed::CloseFeed() {
   unwritten_letters_.clear();
   monitor_.Reset();
   segments_.clear();
+  field_check_offset_ = 0;
   next_row_.reset();
   open_batch_ = {};
   open_batch_bytes_ = 0;

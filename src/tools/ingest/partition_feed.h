@@ -1,6 +1,7 @@
 // Turns one partition of the transactions topic into batches, and handles their outcomes.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -39,6 +40,13 @@ class PartitionFeed {
   void CloseFeed();
   bool HasUnsentBatch(TimePoint now) const {
     return !unsent_batches_.empty() && unwritten_letters_.empty() && now >= retry_time_;
+  }
+  // The messages below `offset` were sent before a query that confirmed the model's fields.
+  void set_field_check_offset(int64_t offset) { field_check_offset_ = offset; }
+  bool NeedsFieldCheck(TimePoint now) const {
+    return HasUnsentBatch(now) && std::ranges::any_of(unsent_batches_, [this](const auto& batch) {
+             return batch.segment.offsets.end > field_check_offset_;
+           });
   }
   // Each returned batch must be passed to HandleOutcome.
   std::optional<StreamBatch> TakeUnsentBatch(TimePoint now);
@@ -110,6 +118,7 @@ class PartitionFeed {
   TimePoint plan_time_ = kDistantPast;           // When the cluster last confirmed the plan.
   TimePoint preparation_time_ = kDistantFuture;  // Since when NeedsPreparation has held.
   int64_t first_retained_offset_ = kUnboundedOffset;
+  int64_t field_check_offset_ = 0;
   int64_t applied_end_offset_ = 0;
   int64_t end_offset_ = 0;  // When the feed opened or stopped.
 

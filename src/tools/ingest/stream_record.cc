@@ -252,21 +252,15 @@ StatusOr<PartitionPlan> StreamRecord::FetchPlan(int32_t partition_index) {
                        generations, ConvertRanges(skipped.ranges));
 }
 
-Status StreamRecord::RecordSkippedSegments(int32_t partition_index,
-                                           const std::deque<Segment>& segments,
-                                           uint64_t no_rollback_after) {
-  OffsetRanges missing;
-  for (const Segment& segment : segments) {
-    if (segment.is_skipped) missing.push_back(segment.offsets);
-  }
-  if (missing.empty()) return OkStatus();
+Status StreamRecord::RecordSkippedOffsets(int32_t partition_index, OffsetRange offsets,
+                                          uint64_t no_rollback_after) {
   const std::string producer_id = GetProducerId(partition_index, 0) + ":skipped";
   ASSIGN_OR_RETURN(ProducerDescription producer, FetchProducer(producer_id));
-  for (const OffsetRange range : SubtractRanges(missing, ConvertRanges(producer.ranges))) {
+  for (const OffsetRange range : SubtractRanges({offsets}, ConvertRanges(producer.ranges))) {
     RETURN_IF_ERROR(ClaimSequences(producer_id, range.begin, range.end - 1, "", no_rollback_after));
   }
   ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
-  if (SubtractRanges(missing, ConvertRanges(producer.ranges)).empty()) return OkStatus();
+  if (SubtractRanges({offsets}, ConvertRanges(producer.ranges)).empty()) return OkStatus();
   return absl::UnavailableError("a rollback or another process has changed the skipped offsets");
 }
 

@@ -17,7 +17,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -89,10 +88,10 @@ class StreamRecord {
   Status CheckLearnedMessages(int32_t partition_index);
   Status CheckReadMark(const TopicPartition& partition, const ReadMark& mark, int64_t end_offset);
   StatusOr<PartitionPlan> FetchPlan(int32_t partition_index);
-  // Call it before the skipped ones of `segments` are claimed. It fails transiently after a
-  // rollback above `no_rollback_after`.
-  Status RecordSkippedSegments(int32_t partition_index, const std::deque<Segment>& segments,
-                               uint64_t no_rollback_after);
+  // Call it before `offsets` are claimed. It fails transiently after a rollback above
+  // `no_rollback_after`.
+  Status RecordSkippedOffsets(int32_t partition_index, OffsetRange offsets,
+                              uint64_t no_rollback_after);
 
   std::string GetProducerId(int32_t partition_index, uint32_t generation) const;
   Status MakeRecreatedError(const TopicPartition& partition, std::string_view evidence) const;

@@ -275,3 +275,32 @@ def test_label_table_that_cannot_be_written_is_named(join, tmp_path):
     result = subprocess.run(command, preexec_fn=forbid_file_writes, check=False, **options)
     assert result.returncode == 1
     assert str(tmp_path / "labels") in result.stderr.splitlines()[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished backlog looks the same")
+def test_second_stall_of_a_feed_without_heartbeats_teaches_no_negatives(join):
+    join.options["time_field"] = None
+    (payments,) = join.broker.create_topic("payments")
+    (labels,) = join.broker.create_topic("chargebacks")
+    now = time.time()
+    rows = join.rows.create_rows(50)
+    labels.append_values([{"id": "other", "fraud": 1}], now - 10 * DAY)
+    payments.append_values([{"key": r["key"], "id": r["key"]} for r in rows], now - 9 * DAY)
+    backlog = [{"id": row["key"], "fraud": 1} for row in select_frauds(rows)]
+    labels.append_values([backlog.pop()], now - 2 * HOUR)
+    join.run_ingest()
+    labels.append_values([*backlog, {}])
+    join.run_ingest()
+    join.check_model()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing names the row")
+def test_row_of_a_label_without_any_id_is_not_learned_as_good(join):
+    (payments,) = join.broker.create_topic("payments")
+    (labels,) = create_labels_topic(join)
+    join.broker.create_topic("dead")
+    append_payments(join, payments, 0, 1)
+    labels.append_values([{"fraud": 1, "time": START + DAY}])
+    append_heartbeat(labels, 8)
+    join.run_ingest(dead_letter_topic="dead")
+    join.check_model()
