@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -23,6 +25,14 @@ class FailureDetector final : public runtime::Environment {
  public:
   // `base` must outlive this object.
   explicit FailureDetector(runtime::Environment& base);
+
+  // Until the result is destroyed, GetTime returns the present time. A check of a timeout then has
+  // one result throughout an event, even if the process pauses in it. Servers and gateways do not
+  // call it, because they time their computation within events.
+  [[nodiscard]] auto FixEventTime() {
+    const auto outer_time = std::exchange(event_time_, GetTime());
+    return absl::Cleanup([this, outer_time] { event_time_ = outer_time; });
+  }
 
   // The node must pass on every message that it receives. Returns whether `message` was only for
   // the detector.
@@ -63,7 +73,7 @@ class FailureDetector final : public runtime::Environment {
     return base_.FindMaxClusterVersion(node);
   }
   const runtime::Tuning& tuning() const override { return base_.tuning(); }
-  TimePoint GetTime() const override { return base_.GetTime(); }
+  TimePoint GetTime() const override { return event_time_ ? *event_time_ : base_.GetTime(); }
   uint64_t DrawRandomBits() override { return base_.DrawRandomBits(); }
   void FlushMessages() override { base_.FlushMessages(); }
   void RequestAdvance() override { base_.RequestAdvance(); }
@@ -93,6 +103,7 @@ class FailureDetector final : public runtime::Environment {
   void ContinueLinkScan();
 
   runtime::Environment& base_;
+  std::optional<TimePoint> event_time_;
   Duration tick_interval_;
   int64_t tick_ = 0;
   TimePoint next_tick_time_ = kDistantPast;

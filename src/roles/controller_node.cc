@@ -34,6 +34,7 @@ ControllerNode::ControllerNode(
       history_(environment_, consensus, log_, lineage_, log, options_.history) {}
 
 void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
+  const auto event_time = environment_.FixEventTime();
   if (!log_.is_open() || environment_.ConsumeMessage(sender, message)) return;
   UpdateRole();
   if (message.has_server_status()) reports_.ObserveServerStatus(sender, message.server_status());
@@ -91,6 +92,7 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
 }
 
 void ControllerNode::HandleLinkFailure(NodeId peer) {
+  const auto event_time = environment_.FixEventTime();
   environment_.HandleLinkFailure(peer);
   if (coordinator_ && !coordinator_->FollowTopology()) AbandonCoordinator();
   if (coordinator_) coordinator_->HandleLinkFailure(peer);
@@ -435,6 +437,7 @@ TimePoint ControllerNode::AdvanceConnectivity() {
 }
 
 TimePoint ControllerNode::Advance() {
+  const auto event_time = environment_.FixEventTime();
   if (!log_.is_open()) return kDistantFuture;
   ObserveAcceptedLoss();
   history_.ObserveIncomparableRegister(election_.incomparable_decision());

@@ -44,6 +44,15 @@ TimePoint SimulatedProcess::GetEventLoopTime() const {
   return machine_.cpu ? machine_.cpu->GetEventLoopTime(GetUnchargedWork()) : scheduler_.now();
 }
 
+TimePoint SimulatedProcess::GetTime() const {
+  std::optional<uint64_t>& read_count = machine_.reads_until_clock_jump;
+  if (is_in_iteration_ && read_count && (*read_count)-- == 0) {
+    read_count.reset();
+    machine_.clock_offset += machine_.clock_jump;
+  }
+  return GetEventLoopTime() + machine_.clock_offset;
+}
+
 runtime::WorkCounters SimulatedProcess::GetUnchargedWork() const {
   // Otherwise the caller may be the node's constructor or destructor.
   if (!is_in_iteration_ || is_dead_) return {};
@@ -83,7 +92,12 @@ void SimulatedProcess::RunIteration() {
   }
   if (is_dead_) return;
   // A pause may begin between the events and Advance.
-  deadline_ = is_paused() ? scheduler_.now() : node_->Advance() - machine_.clock_offset;
+  if (is_paused()) {
+    deadline_ = scheduler_.now();
+  } else {
+    deadline_ = node_->Advance();  // It may change the clock offset.
+    deadline_ -= machine_.clock_offset;
+  }
   CheckNodeInvariants();
   const bool has_work = deadline_ <= GetEventLoopTime();
   if (has_work) duration += machine_.slice_duration;

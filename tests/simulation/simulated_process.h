@@ -20,6 +20,10 @@ struct Machine {
   // What the running process knows. Null if the nodes never change, so that all share the host's.
   std::unique_ptr<runtime::Topology> topology;
   Duration clock_offset{};
+  // After this many further readings within events, the clock advances by clock_jump. To the node,
+  // that is a pause between two readings of one event.
+  std::optional<uint64_t> reads_until_clock_jump;
+  Duration clock_jump{};
   Duration slice_duration = 100us;  // Of an Advance call that asks to be called again at once.
   Duration max_disk_job_duration = 4ms;
   int cpu_slowdown = 1;
@@ -78,7 +82,7 @@ class SimulatedProcess final : public runtime::Environment,
     Status status = runtime::ApplyConfiguration(changes, *machine_.topology);
     if (!status.ok()) Halt(std::move(status));
   }
-  TimePoint GetTime() const override { return GetEventLoopTime() + machine_.clock_offset; }
+  TimePoint GetTime() const override;
   const runtime::Tuning& tuning() const override { return host_.tuning(); }
   uint64_t DrawRandomBits() override { return scheduler_.random().DrawBits(); }
   void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override;
