@@ -61,10 +61,9 @@ Status RollbackDelta::SetValues(std::span<const Change> changes) {
 }
 
 std::vector<CellAddress> RollbackDelta::ListOmittedCells() {
-  return omitted_cells_.ScanSlice([this](size_t word_index) {
-    return partition_.dirty_cells().GetWord(ChunkScope::kSinceLoad, word_index) &
-           ~is_set_[word_index];
-  });
+  DirtyCells::Reader dirty_words(partition_.dirty_cells(), ChunkScope::kSinceLoad);
+  return omitted_cells_.ScanSlice(
+      [&](size_t word_index) { return dirty_words.GetWord(word_index) & ~is_set_[word_index]; });
 }
 
 float RollbackDelta::GetNewValue(ParameterIndex index, float old_value) const {

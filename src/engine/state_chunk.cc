@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include <functional>
 #include <limits>
 #include <utility>
 
@@ -37,10 +36,11 @@ class DirtyRun {
     words_.resize(word_count);
     cells_.resize(max_count + DirtyCells::kCellsPerWord);
     Change* const cells = cells_.data();
+    DirtyCells::Reader dirty_words(dirty_cells, scope);
     size_t count = 0;
     size_t offset = 0;
     for (; offset < word_count && count < max_count; ++offset) {
-      uint64_t bits = dirty_cells.GetWord(scope, first_word + offset);
+      uint64_t bits = dirty_words.GetWord(first_word + offset);
       words_[offset] = {bits, count};
       const size_t end = count + std::popcount(bits);
       // Most words have few bits, and writing too many indices costs less than a misprediction.
@@ -109,44 +109,6 @@ ParameterIndex AppendCells(std::string& bytes, std::span<const Change> cells,
 }
 
 }  // namespace
-
-DirtyCells::DirtyCells(size_t cell_count)
-    : since_cut_((cell_count + kCellsPerWord - 1) / kCellsPerWord),
-      increment_(since_cut_.size()),
-      before_cut_(since_cut_.size()),
-      block_cut_counts_((cell_count + kCellsPerBlock - 1) / kCellsPerBlock) {
-  // The first write to a huge page can take tens of milliseconds in a virtual machine. Without
-  // this, every server would stall on them at once, at the first step and at the first checkpoint.
-  for (HugePageArray<uint64_t>* words : {&since_cut_, &increment_, &before_cut_}) {
-    std::fill_n(words->data(), words->size(), 0);
-  }
-}
-
-void DirtyCells::MarkCells(std::span<const Change> changes) {
-  uint64_t* const words = since_cut_.data();
-  for (const Change& change : changes) PrefetchLine(words + change.index / kCellsPerWord);
-  for (const Change& change : changes) {
-    const size_t block = change.index / kCellsPerBlock;
-    if (block_cut_counts_[block] != cut_count_) ApplyMissedCuts(block);
-    words[change.index / kCellsPerWord] |= uint64_t{1} << (change.index % kCellsPerWord);
-  }
-}
-
-void DirtyCells::ApplyMissedCuts(size_t block) {
-  const size_t first = block * kWordsPerBlock;
-  const size_t count = std::min(kWordsPerBlock, word_count() - first);
-  // One array at a time: their equal offsets would make each load seem to depend on the last store.
-  const uint64_t* const marks = &since_cut_[first];
-  uint64_t* const all_marks = &before_cut_[first];
-  std::transform(marks, marks + count, all_marks, all_marks, std::bit_or());
-  if (cut_count_ - block_cut_counts_[block] == 1) {
-    std::copy_n(marks, count, &increment_[first]);
-  } else {
-    std::fill_n(&increment_[first], count, 0);
-  }
-  std::fill_n(&since_cut_[first], count, 0);
-  block_cut_counts_[block] = cut_count_;
-}
 
 StateChunk EncodeStateChunk(const ParameterReader& reader, const DirtyCells& dirty_cells,
                             ChunkScope scope, uint64_t cursor, const ChunkOptions& options) {

@@ -84,9 +84,8 @@ void ExportSource::SaveOverwrittenValues(const engine::Partition& partition,
 bool ExportSource::SaveTrainedValues(const engine::Partition& partition,
                                      engine::CellScanner& scanner) {
   if (leases_.empty()) return true;
-  const auto get_word = [&](size_t word_index) {
-    return partition.dirty_cells().GetWord(engine::ChunkScope::kSinceLoad, word_index);
-  };
+  engine::DirtyCells::Reader dirty_words(partition.dirty_cells(), engine::ChunkScope::kSinceLoad);
+  const auto get_word = [&](size_t word_index) { return dirty_words.GetWord(word_index); };
   std::vector<engine::Change> old_values;
   for (const engine::CellAddress cell : scanner.ScanSlice(get_word)) {
     old_values.push_back({cell.index, partition.store().GetValue(cell.index)});

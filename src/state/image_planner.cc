@@ -36,9 +36,10 @@ bool ImagePlanner::ComputeSlice() {
   };
   const uint64_t first_word = end % image_.word_count();
   const uint64_t end_word = std::min<uint64_t>(first_word + kWordsPerSlice, image_.word_count());
+  engine::DirtyCells::Reader dirty_words(dirty_cells_, engine::ChunkScope::kSinceLoad);
   for (uint64_t word = first_word; word < end_word && !is_complete(); ++word, ++end) {
     if (word >= dirty_cells_.word_count()) continue;  // The partition has no cells.
-    cell_count_ += std::popcount(dirty_cells_.GetWord(engine::ChunkScope::kSinceLoad, word));
+    cell_count_ += std::popcount(dirty_words.GetWord(word));
   }
   image_.set_end(end);
   return is_complete();

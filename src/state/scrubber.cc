@@ -147,6 +147,13 @@ TimePoint Scrubber::Advance() {
                   "a pass, a step or a checkpoint read memory that does not match its checksum"));
     return kDistantFuture;
   }
+  if (replica_.partition().dirty_cells().has_memory_error() &&
+      !std::exchange(progress_->has_counted_bitmap_error, true)) {
+    ++corruption_count_;
+    environment_.Log(runtime::Severity::kWarning,
+                     "found a memory error: a block of the bitmap of changed cells does not match "
+                     "its checksum; checkpoints now include all of its cells");
+  }
   const bool is_awaited = IsScanAwaited();
   if (!requested_check_ && !is_awaited && now < progress_->next_slice_time) {
     return progress_->next_slice_time;

@@ -66,6 +66,7 @@ class Scrubber {
     std::optional<RangeCheck> range_check;
     TimePoint scan_start_time;
     TimePoint next_slice_time = kDistantPast;
+    bool has_counted_bitmap_error = false;
   };
 
   // What a memory error may have affected, until its repair has succeeded or failed.
