@@ -1,6 +1,7 @@
 #include "training/rollback_driver.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -152,6 +153,10 @@ std::vector<NodeId> RollbackDriver::ChooseRestoringServers(PartitionId partition
   if (!servers.empty()) return servers;
   servers = topology_.ListGroupMembers(partition);
   std::erase_if(servers, is_unusable);
+  // The others may be stopped at any time, so each half needs an active server if there are two.
+  const auto is_active = [this](NodeId server) { return topology_.IsActive(server); };
+  if (std::ranges::count_if(servers, is_active) >= 2)
+    std::erase_if(servers, std::not_fn(is_active));
   // The first half stays, and with it any server whose disk is stalled. The last members are the
   // trainers, which are idle now.
   std::ranges::stable_partition(servers, [this](NodeId server) {

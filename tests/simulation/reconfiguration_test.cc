@@ -3,6 +3,7 @@
 #include "tests/simulation/admin_scenario.h"
 #include "tests/simulation/node_changes.h"
 #include "tests/simulation/random_run.h"
+#include "tests/simulation/unchecked_run.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -241,6 +242,35 @@ TEST(BrokenLinkTest, GatewayThatReachesNoServerReplacesNoOther) {
     EXPECT_THAT(reply.ok() ? reply->action().error() : GetMessage(reply.status()),
                 HasSubstr("reaches every partition"));
   });
+}
+
+TEST(DrainedServerTest, MayStopDuringARollbackAboveTheMemoryLimit) {
+  const auto run_scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    NodeChanges changes(run, admin);
+    wire::ConfigurationChange change;
+    change.add_drained_names("server-0");
+    admin.Commit(MakeChangeRequest(change));
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    run.clients.TakeCounters();
+    const LogRecorder log(run.cluster);
+    bool is_stopped = false;
+    run.cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+      if (message.desired_state().sync().is_restoring() && !std::exchange(is_stopped, true)) {
+        run.scheduler.Schedule(0s, [&run] { run.cluster.Kill(NodeId(0), Crash::kProcess, 10s); });
+      }
+      return true;
+    });
+    admin.Commit(MakeRollback(snapshot.version()));
+    run.cluster.set_interceptor({});
+    EXPECT_TRUE(is_stopped);
+    EXPECT_EQ(log.CountLines("removed server-2 from the view: it restores"), 1);
+    EXPECT_EQ(run.clients.TakeCounters().refused_score_count, 0);
+  };
+  ClusterOptions options = MakeOptionsWithoutSpareMemory(3);
+  options.partition_count = 1;
+  options.max_added_node_count = 1;
+  RunScenario(options, run_scenario, 2, MakeSmallModel);
 }
 
 class RandomNodeChangesTest : public testing::TestWithParam<uint64_t> {};
