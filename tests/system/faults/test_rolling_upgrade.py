@@ -1,13 +1,15 @@
-"""The runbook "Upgrade in turn", with the release that tests/next_release builds."""
+"""The runbook "Upgrade in turn", from the last release, and to the one of tests/next_release."""
 
 import os
 import signal
 from pathlib import Path
 
+import pytest
 from harness.fault_cluster import FaultCluster
 from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
 
 NEXT_BINARY = Path(os.environ.get("NEUROCUT_NEXT_BINARY", BINARY.with_name("neurocut_next")))
+RELEASED_BINARY = BINARY.parents[1] / "releases/622ba7d2/neurocut"
 
 
 class MixedCluster(FaultCluster):
@@ -15,8 +17,12 @@ class MixedCluster(FaultCluster):
         super().__init__(directory)
         self.binaries = {}
 
+    def configure(self, model, binary, **options):
+        self.binary = binary
+        super().configure(model, **options)
+
     def build_node_command(self, name):
-        return [self.binaries.get(name, BINARY), *super().build_node_command(name)[1:]]
+        return [self.binaries.get(name, self.binary), *super().build_node_command(name)[1:]]
 
     def run_cluster_command(self, *arguments):
         return self.run_client("cluster", *arguments, check=False)
@@ -38,8 +44,17 @@ class MixedCluster(FaultCluster):
         return status["cluster_version"], {node["max_cluster_version"] for node in status["nodes"]}
 
 
-def test_every_node_is_upgraded_under_load_after_going_back_halfway(start_scenario):
-    scenario = start_scenario(MixedCluster, partitions=2, replicas=2)
+@pytest.mark.parametrize(
+    ("old_binary", "new_binary"),
+    [(RELEASED_BINARY, BINARY), (BINARY, NEXT_BINARY)],
+    ids=["from-release", "to-next"],
+)
+def test_every_node_is_upgraded_under_load_after_going_back_halfway(
+    start_scenario, old_binary, new_binary
+):
+    if not old_binary.exists() and not os.environ.get("CI"):
+        pytest.skip("needs `scripts/build-release 622ba7d2`")
+    scenario = start_scenario(MixedCluster, binary=old_binary, partitions=2, replicas=2)
     cluster = scenario.cluster
     version, _ = cluster.get_versions()
     # The coordinator goes last, so that an upgraded one commits records for older nodes.
@@ -51,18 +66,18 @@ def test_every_node_is_upgraded_under_load_after_going_back_halfway(start_scenar
     assert "would remain healthy" in cluster.run_cluster_command("ok-to-stop", *gateways).stderr
 
     for names in (first_half, controllers[1:2]):
-        cluster.restart_with_binary(NEXT_BINARY, *names)
-    cluster.restart_with_binary(BINARY, controllers[2])
+        cluster.restart_with_binary(new_binary, *names)
+    cluster.restart_with_binary(old_binary, controllers[2])
     assert cluster.get_versions() == (version, {version, version + 1})
     assert "5 of 9 nodes support a cluster version above" in cluster.run_client("status").stdout
     assert "upgrade every node first" in cluster.run_cluster_command("finalize-upgrade").stderr
     cluster.wait_for_training()
     for names in (first_half, controllers[1:2]):
-        cluster.restart_with_binary(BINARY, *names)
+        cluster.restart_with_binary(old_binary, *names)
     assert cluster.get_versions() == (version, {version})
 
     for names in (first_half, second_half, controllers[2:]):
-        cluster.restart_with_binary(NEXT_BINARY, *names)
+        cluster.restart_with_binary(new_binary, *names)
     assert cluster.get_versions() == (version, {version + 1})
     result = cluster.run_cluster_command("finalize-upgrade")
     assert f"The cluster version is {version + 1}." in result.stdout, result.stderr
@@ -71,11 +86,11 @@ def test_every_node_is_upgraded_under_load_after_going_back_halfway(start_scenar
 
     for name in (controllers[0], gateways[0], replicas[0][0]):
         cluster.stop_node(name, signal.SIGTERM)
-        cluster.binaries[name] = BINARY
+        cluster.binaries[name] = old_binary
         cluster.launch_node(name)
         assert cluster.processes.pop(name).wait(TIMEOUT_SECONDS) == 1
         assert "the upgrade is finalized" in cluster.get_log_file(name).read_text()
-        cluster.binaries[name] = NEXT_BINARY
+        cluster.binaries[name] = new_binary
         cluster.start_nodes(name)
     assert cluster.get_versions() == (version + 1, {version + 1})
     cluster.stop()

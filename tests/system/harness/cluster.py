@@ -198,7 +198,12 @@ class Deployment(BaseCluster):
         lines = (f"{self.get_host(i)} zone-{i % 3} cores=1 {words}\n" for i, words in hosts)
         hosts_file.write_text("".join(lines))
         return run_neurocut(
-            "init", model=model, hosts=hosts_file, output=self.output_directory, **options
+            "init",
+            binary=self.binary,
+            model=model,
+            hosts=hosts_file,
+            output=self.output_directory,
+            **options,
         )
 
     def get_host_directory(self, host):
