@@ -72,6 +72,15 @@ std::string StripReplaySuffix(const std::string& producer_id) {
   return is_replay ? producer_id.substr(0, offset) : producer_id;
 }
 
+// Each run of `neurocut train` has the producer file-SOURCE-N. Returns that without N, or else "".
+std::string_view GetFileSourcePrefix(std::string_view producer_id) {
+  constexpr size_t kPrefixSize = std::string_view("file-0123456789abcdef-").size();
+  const bool is_run = producer_id.starts_with("file-") &&
+                      producer_id.find_last_not_of("0123456789") == kPrefixSize - 1 &&
+                      producer_id[kPrefixSize - 1] == '-';
+  return producer_id.substr(0, is_run ? kPrefixSize : 0);
+}
+
 }  // namespace
 
 BatchQueue::Conditions::Conditions(const wire::Batch& batch)
@@ -178,6 +187,12 @@ Status BatchQueue::CheckCapacity(const std::string& producer_id, uint64_t size,
 }
 
 std::string_view BatchQueue::GetPauseReason(const std::string& producer_id) const {
+  if (const std::string_view prefix = GetFileSourcePrefix(producer_id);
+      !prefix.empty() &&
+      std::ranges::count(pauses_.producer_ids, prefix, GetFileSourcePrefix) != 0) {
+    return "this file is paused until an admin runs `neurocut training resume --producer ID` for "
+           "the run that `neurocut training show` lists";
+  }
   if (pauses_.producer_ids.empty() ||
       !(pauses_.producer_ids.contains(producer_id) ||
         pauses_.producer_ids.contains(StripReplaySuffix(producer_id)))) {
