@@ -112,7 +112,10 @@ def test_changed_rows_are_refused_until_they_are_called_corrected(trainer):
     rows = invert_labels(ROWS, {3})
     rows[700] = rows[700] | {"amount": 0.5}
     assert "lines 5, 702: the id" in trainer.get_refusal_of_rows(rows, assume="new")
-    assert "Skipping 2 rows" in trainer.train_rows(rows, assume="corrected").stderr
+    assert "line 5: the id" in trainer.get_refusal_of_rows(rows, assume="corrected")
+    result = trainer.train_rows(rows, assume="stale-labels")
+    assert "Skipping 2 rows" in result.stderr
+    assert "Skipped 998 rows that were already applied\nLeft out 2 changed rows" in result.stdout
     assert trainer.count_applied_rows() == len(ROWS)
 
 
@@ -276,6 +279,32 @@ def test_a_partly_written_last_line_is_refused(trainer):
     assert "line 1001 ends in an unquoted value" in trainer.get_refusal(trainer.path)
     trainer.train_rows(rows)
     assert trainer.count_applied_rows() == len(rows)
+
+
+def test_the_advised_line_feed_leaves_a_compressed_file_readable(trainer):
+    trainer.path.write_bytes(gzip.compress(b"fraud,amount\n0,1\n1,25"))
+    advice = trainer.get_refusal(trainer.path).rpartition(": ")[2]
+    subprocess.run(advice.replace("FILE", str(trainer.path)), shell=True, check=True)
+    assert "Applied 2 rows" in trainer.train_file(trainer.path).stdout
+
+
+def test_a_pause_of_one_run_covers_the_other_runs_of_its_file(trainer, tmp_path):
+    output = trainer.train_rows(ROWS[:500], **COLUMNS).stdout
+    producer_id = re.search(r"as producer (\S+)", output)[1]
+    trainer.cluster.run_client("training", "pause", producer=producer_id)
+    assert "is paused" in trainer.get_refusal_of_rows(ROWS[:1000], retry_seconds=1)
+    trainer.train_file(write_table(tmp_path / "other.csv", ROWS[1000:]))
+    trainer.cluster.run_client("training", "resume", producer=producer_id)
+    assert "Applied 500 rows" in trainer.train_file(trainer.path).stdout
+
+
+def test_a_newest_first_file_gives_the_model_of_its_sorted_copy(trainer):
+    digests = []
+    for rows in ROWS, ROWS[::-1]:
+        trainer.train_rows(rows, **COLUMNS)
+        digests.append(trainer.cluster.get_gateway().get_model_state()[0])
+        trainer.cluster.run_client("rollback", to_version=0)
+    assert digests[0] == digests[1]
 
 
 def test_an_appended_group_of_one_label_is_refused_despite_shuffle(trainer):

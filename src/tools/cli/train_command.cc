@@ -68,8 +68,12 @@ void PrintSummary(const TrainSummary& summary, TimePoint start_time) {
                     std::span(summary.predictions).subspan(summary.second_half_index));
   fmt::print("Read {} rows, {} positive{}{}\n", summary.row_count, summary.positive_count,
              summary.producer_id.empty() ? "" : ", as producer ", summary.producer_id);
-  if (summary.skipped_row_count > 0) {
-    fmt::print("Skipped {} rows that were already applied\n", summary.skipped_row_count);
+  if (const uint64_t count = summary.skipped_row_count - summary.changed_row_count; count > 0) {
+    fmt::print("Skipped {} rows that were already applied\n", count);
+  }
+  if (summary.changed_row_count > 0) {
+    fmt::print("Left out {} changed rows; the model keeps their earlier values\n",
+               summary.changed_row_count);
   }
   fmt::print("Applied {} rows in {:.1f} s; the model is at version {}\n{}",
              summary.applied_row_count, ToSeconds(BootClock::now() - start_time), summary.version,
@@ -109,9 +113,7 @@ void AddTrainCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("train", "Train on the labelled rows of files");
   const auto file = std::make_shared<FileOptions>();
   const auto options = std::make_shared<TrainOptions>();
-  command
-      .add_option("FILE", options->paths,
-                  "CSV or JSON Lines files, in order, or - for standard input")
+  command.add_option("FILE", options->paths, "CSV or JSON Lines files, or - for standard input")
       ->required();
   AddLabelOptions(command, file->table);
   CLI::Option* weight_column =
@@ -140,6 +142,7 @@ void AddTrainCommand(CLI::App& app) {
       .add_option("--assume", options->statements,
                   "Where the cluster cannot tell which rows are new: new, learned-rows=N or "
                   "learned-until=TIME. Also corrected, which skips known ids with other values, "
+                  "stale-labels, which also skips those with another label, "
                   "complete, for whole traffic whose labels look like a backlog, "
                   "exact-ids, for long ids that only look rounded, and disjoint-files, for files "
                   "whose equal rows are different events")
@@ -152,7 +155,8 @@ void AddTrainCommand(CLI::App& app) {
   command
       .add_flag_callback(
           "--keep-order", [file] { file->table.row_order = RowOrder::kFile; },
-          "Train in file order even if the rows are grouped by label")
+          "Train in the given order, even if it is grouped by label or is not that of the time "
+          "column")
       ->excludes(shuffle);
   command.add_flag("--merge-spellings", options->merges_spellings,
                    "Accept categories such as 1.1 and 1.10 as one value, whatever their labels");

@@ -173,8 +173,8 @@ StatusOr<BacktestResult> RunBacktest(const model::Network& network, RowSpool& sp
                                      const BacktestOptions& options) {
   std::vector<uint64_t> rows(spool.row_count());
   std::iota(rows.begin(), rows.end(), 0);
-  ASSIGN_OR_RETURN(const BatchPlan plan, PlanBatches(spool, rows, DescribeModel(network.settings()),
-                                                     {.step_rows = options.step_rows}));
+  ASSIGN_OR_RETURN(const BatchPlan plan,
+                   PlanBatches(spool, rows, {.step_rows = options.step_rows}));
   NEUROCUT_CHECK(plan.max_step_rows == 1);  // Each batch is a step.
   rows = std::vector<uint64_t>();
   return Backtest(network, spool, times, options).Run(plan.offsets);

@@ -34,7 +34,7 @@ struct BacktestResult {
   double step_wait_seconds_sum = 0;  // From each row to the last row of its step.
 };
 
-// Has the members that RowSpool and PlanBatches use.
+// Has the members that RowSpool uses.
 ModelDescription DescribeModel(const model::ModelSettings& settings);
 
 // Fails if `neurocut train` would refuse the rows of `spool` for the limits in `guards`.

@@ -44,7 +44,7 @@ uint64_t ChooseStreamStepRows(uint64_t earlier_row_count, uint64_t row_count) {
 }
 
 StatusOr<BatchPlan> PlanBatches(const RowSpool& spool, std::span<const uint64_t> rows,
-                                const ModelDescription& /*model*/, const BatchOptions& options) {
+                                const BatchOptions& options) {
   const std::optional<uint64_t> step_rows =
       options.step_rows ? options.step_rows : options.max_rows_in_flight;
   BatchPlan plan{.max_batches_in_flight = options.max_rows_in_flight ? 1 : kStepsInFlight};

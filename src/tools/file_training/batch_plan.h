@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/status.h"
-#include "tools/client/model_description.h"
 #include "tools/file_training/row_spool.h"
 
 namespace neurocut::tools {
@@ -34,7 +33,7 @@ uint64_t ChooseStreamStepRows(uint64_t earlier_row_count, uint64_t row_count);
 // `rows` are indices in `spool`, in the order of sending. The result depends only on the
 // arguments. Fails if a batch would exceed the limit on the size of a request.
 StatusOr<BatchPlan> PlanBatches(const RowSpool& spool, std::span<const uint64_t> rows,
-                                const ModelDescription& model, const BatchOptions& options);
+                                const BatchOptions& options);
 
 // Returns how many rows of `spool` fit in one request, whichever they are.
 uint64_t CountRowsThatAlwaysFit(const RowSpool& spool);

@@ -1,12 +1,11 @@
 #include "tools/file_training/batch_sender.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <array>
 
-#include "base/bytes.h"
 #include "base/error_name.h"
 #include "tools/client/json_response.h"
 
@@ -16,79 +15,91 @@ bool IsSearchConflict(const Status& error) {
   return absl::IsAlreadyExists(error) && GetErrorName(error) != kLabelRunExceeded;
 }
 
-BatchSender::BatchSender(BlockingClient& client, RowSpool& spool, const FilePlan& plan,
-                         const BatchPlan& batches, const wire::FileRows& common_rows,
+BatchSender::BatchSender(BlockingClient& client, RowSpool& spool, const wire::FileRows& common_rows,
                          const TrainOptions& options, const Statements& statements,
                          TrainSummary& summary)
     : client_(client),
       spool_(spool),
-      plan_(plan),
-      batches_(batches),
       common_rows_(common_rows),
       options_(options),
       statements_(statements),
       summary_(summary) {}
 
-Status BatchSender::SendRows() {
-  // The first batch creates the producer. A duplicate may be that of a concurrent run.
-  RETURN_IF_ERROR(EnqueueBatch(0));
-  ASSIGN_OR_RETURN(const bool is_applied, AwaitBatch(0));
-  if (!is_applied) return absl::AlreadyExistsError("the first batch was already applied");
-  options_.on_progress(summary_);
-  size_t end_index = batches_.batch_count();
+Status BatchSender::SendBatches(std::span<const ScheduledBatch> batches) {
+  absl::flat_hash_set<const FilePlan*> started_files;
+  while (!batches.empty()) {
+    // Batches of two files are never in flight together, or timing would decide whether they share
+    // a step. A first batch is alone too, because it creates the producer.
+    const ScheduledBatch& first = batches.front();
+    const auto is_separate = [&first](const ScheduledBatch& batch) {
+      return first.is_first() || batch.file != first.file;
+    };
+    const auto count =
+        std::find_if(batches.begin() + 1, batches.end(), is_separate) - batches.begin();
+    if (limit_error_.ok()) started_files.insert(first.file);
+    if (started_files.contains(first.file)) RETURN_IF_ERROR(SendFileBatches(batches.first(count)));
+    batches = batches.subspan(count);
+  }
+  if (limit_error_.ok()) return OkStatus();
+  return MakeError(
+      limit_error_.code(),
+      "{}. All rows of the file are applied except {}. Train those as a separate file, "
+      "without what exceeds the limit{}",
+      GetMessage(limit_error_), spool_.FormatLines(omitted_rows_, SIZE_MAX),
+      spool_.keys().empty() ? ", and with --assume new" : "");
+}
+
+Status BatchSender::SendFileBatches(std::span<const ScheduledBatch> all_batches) {
+  // A row that another file lacks must not be marked as skipped.
+  std::vector<ScheduledBatch> batches;
+  for (const ScheduledBatch& batch : all_batches) {
+    if (batch.has_repeated_rows && !limit_error_.ok()) {
+      std::ranges::copy(batch.rows(), std::back_inserter(omitted_rows_));
+    } else {
+      batches.push_back(batch);
+    }
+  }
+  size_t end_index = batches.size();
   Status conflict;
-  Status limit_error;
-  std::vector<uint64_t> refused_rows;
-  for (size_t index = 1, enqueued_count = 1; index < end_index; ++index) {
+  for (size_t index = 0, enqueued_count = 0; index < end_index; ++index) {
+    const ScheduledBatch& batch = batches[index];
     // Acknowledgements that arrived together are taken together, so their successors share a step.
     if (index == enqueued_count || !client_.HasResponse()) {
-      while (enqueued_count < std::min(end_index, index + batches_.max_batches_in_flight)) {
-        RETURN_IF_ERROR(EnqueueBatch(enqueued_count++));
+      while (enqueued_count < std::min(end_index, index + batch.max_batches_in_flight)) {
+        RETURN_IF_ERROR(EnqueueBatch(batches[enqueued_count++]));
       }
     }
-    const Status status = AwaitBatch(index).status();
-    if (IsSearchConflict(status)) {
+    const StatusOr<bool> is_applied = AwaitBatch(batch);
+    const Status& status = is_applied.status();
+    if (batch.is_first()) {
+      RETURN_IF_ERROR(status);
+      // A duplicate may be that of a concurrent run.
+      if (!*is_applied) return absl::AlreadyExistsError("the first batch was already applied");
+    } else if (IsSearchConflict(status)) {
       conflict.Update(status);
       end_index = enqueued_count;
     } else if (absl::IsOutOfRange(status)) {
-      limit_error.Update(status);
-      std::ranges::copy(GetBatchRows(index), std::back_inserter(refused_rows));
+      limit_error_.Update(status);
+      std::ranges::copy(batch.rows(), std::back_inserter(omitted_rows_));
     } else {
       RETURN_IF_ERROR(status);
     }
     options_.on_progress(summary_);
   }
-  RETURN_IF_ERROR(conflict);
-  if (limit_error.ok()) return OkStatus();
-  return MakeError(
-      limit_error.code(),
-      "{}. All rows of the file are applied except {}. Train those as a separate file, "
-      "without what exceeds the limit{}",
-      GetMessage(limit_error), spool_.FormatLines(refused_rows, SIZE_MAX),
-      spool_.keys().empty() ? ", and with --assume new" : "");
+  return conflict;
 }
 
-std::span<const uint64_t> BatchSender::GetBatchRows(size_t batch_index) const {
-  return std::span(plan_.new_rows)
-      .first(batches_.offsets[batch_index + 1])
-      .subspan(batches_.offsets[batch_index]);
-}
-
-Status BatchSender::EnqueueBatch(size_t batch_index) {
-  // The batches take the sequences of the skipped rows too, because gaps are limited.
-  const size_t begin = batches_.offsets[batch_index];
-  const size_t end = batches_.offsets[batch_index + 1];
+Status BatchSender::EnqueueBatch(const ScheduledBatch& batch) {
+  const FilePlan& plan = *batch.file;
   wire::FileRows file_rows = common_rows_;
-  file_rows.set_source(plan_.source_hash);
-  file_rows.set_command(plan_.record.command);
-  file_rows.set_last_sequence(
-      (end < plan_.offsets.size() ? plan_.offsets[end] : plan_.record.row_count) - 1);
+  file_rows.set_source(plan.source_hash);
+  file_rows.set_command(plan.record.command);
+  file_rows.set_last_sequence(batch.last_sequence());
   std::string body = fmt::format(
       R"({{"producer_id":"{}","sequence":{},"max_step_rows":{},"return_scores":true,"{}":[)",
-      plan_.producer_id, begin == 0 ? 0 : plan_.offsets[begin], batches_.max_step_rows,
-      spool_.request_key());
+      plan.producer_id, batch.first_sequence(), batch.max_step_rows, spool_.request_key());
   std::string labels;
-  for (const uint64_t row : GetBatchRows(batch_index)) {
+  for (const uint64_t row : batch.rows()) {
     RETURN_IF_ERROR(spool_.AppendJson(row, body));
     body += ',';
     for (const KeyList& keys : {spool_.ListKeys(row), spool_.ListRoundingKeys(row)}) {
@@ -111,22 +122,20 @@ Status BatchSender::EnqueueBatch(size_t batch_index) {
                       absl::Base64Escape(file_rows.SerializeAsString()));
   if (spool_.has_weights()) {
     const auto get_weight = std::bind_front(&RowSpool::GetWeight, &spool_);
-    body +=
-        fmt::format(R"(,"weights":[{}])",
-                    fmt::join(GetBatchRows(batch_index) | std::views::transform(get_weight), ","));
+    body += fmt::format(R"(,"weights":[{}])",
+                        fmt::join(batch.rows() | std::views::transform(get_weight), ","));
   }
   if (statements_.are_rows_complete) body += R"(,"complete":true)";
-  if (batch_index == 0) {
-    const std::string metadata(ViewBytes(std::array{plan_.record}));
+  if (batch.is_first()) {
     body += fmt::format(R"(,"only_if_first":true,"producer_metadata":"{}")",
-                        absl::BytesToHexString(metadata));
+                        absl::BytesToHexString(plan.record.Serialize()));
   }
   client_.EnqueuePost("/v1/train", std::move(body) + "}");
   return OkStatus();
 }
 
-StatusOr<bool> BatchSender::AwaitBatch(size_t batch_index) {
-  const std::span<const uint64_t> rows = GetBatchRows(batch_index);
+StatusOr<bool> BatchSender::AwaitBatch(const ScheduledBatch& batch) {
+  const std::span<const uint64_t> rows = batch.rows();
   const auto record_reply = [&](const nlohmann::json& json) {
     summary_.version = std::max(summary_.version, json.at("version").get<uint64_t>());
     if (json.at("duplicate").get<bool>()) {
@@ -141,8 +150,8 @@ StatusOr<bool> BatchSender::AwaitBatch(size_t batch_index) {
       summary_.predictions.push_back(prediction);
       summary_.log_loss_sum += prediction.weight * ComputeLogLoss(prediction);
       summary_.applied_weight += prediction.weight;
-      if (plan_.first_row_index + plan_.offsets[batches_.offsets[batch_index] + index] <
-          summary_.row_count / 2) {
+      const uint64_t offset = batch.file->offsets[batch.begin + index] - batch.first_sequence();
+      if (batch.position + offset < summary_.row_count / 2) {
         ++summary_.second_half_index;
       }
     }

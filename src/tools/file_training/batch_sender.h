@@ -1,12 +1,10 @@
-// Sends the new rows of one file.
+// Sends the new rows of a command.
 #pragma once
 
 #include <cstdint>
 #include <span>
-#include <vector>
 
-#include "tools/file_training/batch_plan.h"
-#include "tools/file_training/send_plan.h"
+#include "tools/file_training/batch_schedule.h"
 #include "tools/file_training/statements.h"
 #include "tools/file_training/train_file.h"
 #include "wire/learned_rows.pb.h"
@@ -20,28 +18,28 @@ bool IsSearchConflict(const Status& error);
 class BatchSender {
  public:
   // `common_rows` has the members that all batches of the run share.
-  BatchSender(BlockingClient& client, RowSpool& spool, const FilePlan& plan,
-              const BatchPlan& batches, const wire::FileRows& common_rows,
+  BatchSender(BlockingClient& client, RowSpool& spool, const wire::FileRows& common_rows,
               const TrainOptions& options, const Statements& statements, TrainSummary& summary);
 
   // Adds to the summary. If IsSearchConflict(result), no request is outstanding. A batch that
-  // exceeds a limit fails this only after all others are sent, so that few rows are missing.
-  Status SendRows();
+  // exceeds a limit fails this only after the started files are sent, so that few rows are missing.
+  Status SendBatches(std::span<const ScheduledBatch> batches);
 
  private:
-  std::span<const uint64_t> GetBatchRows(size_t batch_index) const;
-  Status EnqueueBatch(size_t batch_index);
+  // `batches` are consecutive ones of one file.
+  Status SendFileBatches(std::span<const ScheduledBatch> batches);
+  Status EnqueueBatch(const ScheduledBatch& batch);
   // Returns false for a duplicate.
-  StatusOr<bool> AwaitBatch(size_t batch_index);
+  StatusOr<bool> AwaitBatch(const ScheduledBatch& batch);
 
   BlockingClient& client_;
   RowSpool& spool_;
-  const FilePlan& plan_;
-  const BatchPlan& batches_;
   const wire::FileRows& common_rows_;
   const TrainOptions& options_;
   const Statements& statements_;
   TrainSummary& summary_;
+  Status limit_error_;
+  std::vector<uint64_t> omitted_rows_;  // Of started files, because of limit_error_.
 };
 
 }  // namespace neurocut::tools

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <numeric>
 #include <tuple>
 
 #include "base/bytes.h"
@@ -118,9 +117,18 @@ StatusOr<std::vector<uint64_t>> FetchFloat32Originals(BlockingClient& client, co
 IdMatcher::IdMatcher(const RowSpool& spool)
     : spool_(spool), keys_(spool.keys()), sorted_rows_(keys_.size()), local_matches_(keys_.size()) {
   const std::span<const runtime::RowKey> keys = keys_;
-  std::iota(sorted_rows_.begin(), sorted_rows_.end(), 0);
-  std::ranges::sort(sorted_rows_, {},
-                    [keys](uint64_t row) { return std::pair(GetExactId(keys[row]), row); });
+  if (keys.empty()) return;
+  std::vector<uint64_t> positions(keys.size());  // By row index.
+  uint64_t position = 0;
+  for (const SpooledFile& file : spool.files()) {
+    for (const uint64_t row : file.row_indices()) {
+      positions[row] = position;
+      sorted_rows_[position++] = row;
+    }
+  }
+  const auto get_position = [&positions](uint64_t row) { return positions[row]; };
+  std::ranges::stable_sort(sorted_rows_, {},
+                           [keys](uint64_t row) { return GetExactId(keys[row]); });
   std::vector<uint64_t> first_rows;  // Of each spelling of one normalized id.
   for (size_t index = 0; index < sorted_rows_.size(); ++index) {
     const uint64_t row = sorted_rows_[index];
@@ -131,7 +139,7 @@ IdMatcher::IdMatcher(const RowSpool& spool)
     }
     if (index + 1 < keys.size() && keys[sorted_rows_[index + 1]].id == keys[row].id) continue;
     if (first_rows.size() > 1) {
-      std::ranges::sort(first_rows);
+      std::ranges::sort(first_rows, {}, get_position);
       absl::flat_hash_set<uint32_t> value_hashes;
       for (const uint64_t first_row : first_rows) {
         bool has_new_values = true;
@@ -170,6 +178,30 @@ StatusOr<std::vector<runtime::RowMatch>> IdMatcher::FetchLearnedMatches(
   }
   RETURN_IF_ERROR(second_query.RaiseMatches(client, matches));
   return matches;
+}
+
+StatusOr<std::vector<uint64_t>> IdMatcher::FetchRelabelledRows(
+    BlockingClient& client, std::span<const uint64_t> changed_rows) const {
+  KeyQuery query(spool_);
+  for (const uint64_t row : changed_rows) query.AddKeys(row, spool_.ListOppositeLabelKeys(row));
+  std::vector<runtime::RowMatch> matches(keys_.size());
+  RETURN_IF_ERROR(query.RaiseMatches(client, matches));
+  std::vector<uint64_t> rows;
+  std::vector<uint64_t> positive_rows;  // Of those whose learned label is unknown.
+  uint64_t negative_count = 0;
+  for (const uint64_t row : changed_rows) {
+    const bool label = spool_.GetLabel(row);
+    if (matches[row] == kSameRow || label != spool_.GetLabel(FindFirstRow(row))) {
+      rows.push_back(row);
+    } else if (local_matches_[row] != kChangedValues) {
+      if (label) positive_rows.push_back(row);
+      negative_count += label ? 0 : 1;
+    }
+  }
+  // The cluster has one hash of all values, and a chargeback may come with another time or weight.
+  if (positive_rows.size() > negative_count)
+    std::ranges::copy(positive_rows, std::back_inserter(rows));
+  return rows;
 }
 
 StatusOr<std::vector<uint64_t>> IdMatcher::FetchRoundingMatches(BlockingClient& client,

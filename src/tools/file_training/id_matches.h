@@ -17,7 +17,7 @@ class IdMatcher {
   // `spool` must outlive this object.
   explicit IdMatcher(const RowSpool& spool);
 
-  // By row index: how each row compares with the rows before it.
+  // By row index: how each row compares with the rows before it, in the order of the files.
   const std::vector<runtime::RowMatch>& local_matches() const { return local_matches_; }
   // For a row whose local match is kChangedValues or kSameRow: the first row with its id.
   uint64_t FindFirstRow(uint64_t row_index) const;
@@ -27,7 +27,12 @@ class IdMatcher {
   StatusOr<std::vector<runtime::RowMatch>> FetchLearnedMatches(
       BlockingClient& client, const std::vector<bool>& ignored_rows) const;
 
-  // Returns the ascending indices of the `new_rows` that may be the rounded copy, or the original,
+  // Returns those of `changed_rows`, whose match is kChangedValues, that have another label than
+  // the first row with their id, or are likely to.
+  StatusOr<std::vector<uint64_t>> FetchRelabelledRows(BlockingClient& client,
+                                                      std::span<const uint64_t> changed_rows) const;
+
+  // Returns the indices of the `new_rows` that may be the rounded copy, or the original,
   // of another row of the command or of a learned row (LongId::AppendRoundingKeys).
   StatusOr<std::vector<uint64_t>> FetchRoundingMatches(BlockingClient& client,
                                                        const std::vector<bool>& new_rows,
@@ -36,7 +41,7 @@ class IdMatcher {
  private:
   const RowSpool& spool_;
   std::span<const runtime::RowKey> keys_;
-  std::vector<uint64_t> sorted_rows_;  // By id key, then by the id's spelling, then by index.
+  std::vector<uint64_t> sorted_rows_;  // By id key, then by the id's spelling, then by position.
   std::vector<runtime::RowMatch> local_matches_;
 };
 

@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "api/http/json_text.h"
 
 namespace neurocut::tools {
@@ -36,19 +39,36 @@ std::string DescribeMissingEvidence(const RowSpool& spool,
 }  // namespace
 
 Status MakeChangedRowsError(const RowSpool& spool, const std::vector<uint64_t>& rows,
-                            const std::vector<uint64_t>& first_rows) {
+                            const std::vector<uint64_t>& first_rows,
+                            const std::vector<uint64_t>& relabelled_rows) {
   std::string origin = first_rows.size() < rows.size() ? "a learned row" : "";
   if (!first_rows.empty()) {
     origin += fmt::format("{}an earlier row ({})", origin.empty() ? "" : " or ",
                           spool.FormatLines(first_rows));
   }
+  std::string advice = "Pass --assume corrected to skip these rows";
+  if (!relabelled_rows.empty()) {
+    advice = fmt::format(
+        "Labels seem to have changed on {}: {}. A model that learns frauds as good payments scores "
+        "fraud too low, so train a row only once its label is final. To replace learned labels, "
+        "roll back to a version before them, and train the rows with their final labels. Pass "
+        "--assume stale-labels to skip these rows and lose their new labels",
+        spool.FormatLines(relabelled_rows), FormatLabelChanges(spool, relabelled_rows));
+  }
   return MakeError(
       StatusCode::kAlreadyExists,
       "{}: the id in the column {} is that of {}, but its spelling, the label, the weight, a field "
-      "or the time differs. A learned row cannot be replaced. Pass --assume corrected "
-      "to skip these rows, or give an --id-column that identifies each event, or else "
-      "--no-id-column",
-      spool.FormatLines(rows), api::QuoteExcerpt(spool.id_column()), origin);
+      "or the time differs. A learned row cannot be replaced. {}, or give an --id-column that "
+      "identifies each event, or else --no-id-column",
+      spool.FormatLines(rows), api::QuoteExcerpt(spool.id_column()), origin, advice);
+}
+
+std::string FormatLabelChanges(const RowSpool& spool,
+                               const std::vector<uint64_t>& relabelled_rows) {
+  const auto positive_count =
+      std::ranges::count_if(relabelled_rows, std::bind_front(&RowSpool::GetLabel, &spool));
+  return fmt::format("{} from negative to positive, and {} from positive to negative",
+                     positive_count, std::ssize(relabelled_rows) - positive_count);
 }
 
 Status MakeSimilarIdsError(const RowSpool& spool, const std::vector<uint64_t>& rows) {
@@ -86,6 +106,15 @@ Status MakeShorterCopyError(const SpooledFile& file) {
                    "which the model has rows. Train that file, or give a new --producer-id if this "
                    "one is unrelated",
                    file.path);
+}
+
+Status MakeTruncatedRowError(const RowSpool& spool, const SpooledFile& file) {
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} ends in an unquoted value without a line feed, so that value may be "
+                   "truncated. Train the file once its writer has finished. If the line is "
+                   "complete, append a line feed: echo{}{} >> FILE",
+                   spool.FormatLines({file.end - 1}), file.compressor_name.empty() ? "" : " | ",
+                   file.compressor_name);
 }
 
 Status MakeUnprovenRowsError(const RowSpool& spool, const std::vector<uint64_t>& rows,

@@ -125,6 +125,7 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
       const StatusOr<EventTime> parsed = ParsePastEventTime(get_cell(cells.ids.back()), now_);
       if (!parsed.ok()) return add_location(parsed.status(), time_column_);
       time = times_.emplace_back(*parsed);
+      file.max_time = std::max(file.max_time, time->first);
     }
     if (!id_column_.empty()) {
       const StatusOr<RowIdentity> identity =
@@ -164,6 +165,7 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
     }
     file.positive_count += row.label ? 1 : 0;
     file.may_be_truncated = cells.may_be_truncated;
+    file.compressor_name = cells.compressor_name;
   }
   file.end = row_count();
   const auto long_ids = std::span(long_ids_).subspan(std::min(file.begin, long_ids_.size()));
@@ -176,6 +178,8 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
       features, spellings, {file.row_count() - file.positive_count, file.positive_count});
   return OkStatus();
 }
+
+void RowSpool::SortFilesByTime() { std::ranges::stable_sort(files_, {}, &SpooledFile::max_time); }
 
 std::span<const ValueHashes> RowSpool::GetIdentityHashes(uint64_t row_index) const {
   return std::span(identity_hashes_)
@@ -253,9 +257,10 @@ std::string RowSpool::FormatLines(std::vector<uint64_t> row_indices, size_t max_
   std::string text;
   auto next = row_indices.begin();
   size_t range_count = 0;
-  for (const SpooledFile& file : files_) {
+  while (next != row_indices.end() && range_count < max_range_count) {
+    const SpooledFile& file = *std::ranges::find_if(
+        files_, [&](const SpooledFile& other) { return other.HasRow(*next); });
     const auto file_end = std::lower_bound(next, row_indices.end(), file.end);
-    if (next == file_end || range_count == max_range_count) continue;
     text += text.empty() ? "" : " and ";
     text += file_end - next == 1 ? "line " : "lines ";
     for (const auto first = next; next != file_end && range_count < max_range_count;

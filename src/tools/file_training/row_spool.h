@@ -24,13 +24,16 @@ namespace neurocut::tools {
 // One input of a RowSpool. Its rows have the indices from `begin` to before `end`.
 struct SpooledFile {
   uint64_t row_count() const { return end - begin; }
+  bool HasRow(uint64_t row_index) const { return begin <= row_index && row_index < end; }
   auto row_indices() const { return std::views::iota(begin, end); }
 
   std::string path;
   uint64_t begin = 0;
   uint64_t end = 0;
   uint64_t positive_count = 0;
+  int64_t max_time = INT64_MIN;
   bool may_be_truncated = false;           // That of its last TableRow.
+  std::string_view compressor_name;        // Likewise.
   Status spelling_error;                   // See SpellingCounter.
   std::optional<uint64_t> rounded_id_row;  // See FindRoundedRun.
   std::optional<uint64_t> float32_id_row;  // See Float32IdFinder.
@@ -52,6 +55,9 @@ class RowSpool {
   Status AddFile(const std::string& path, const ModelDescription& model, TableOptions options,
                  const NoteHandler& on_note);
 
+  // Orders files() by their latest times, and leaves the row indices as they are.
+  void SortFilesByTime();
+
   const std::string& id_column() const { return id_column_; }
   const std::string& time_column() const { return time_column_; }
   std::string_view request_key() const { return request_key_; }
@@ -61,6 +67,11 @@ class RowSpool {
   // By row index. Each is empty without its column.
   std::span<const runtime::RowKey> keys() const { return keys_; }
   std::span<const EventTime> times() const { return times_; }
+
+  // By index in `file`. Empty without a time column.
+  std::span<const EventTime> GetTimes(const SpooledFile& file) const {
+    return times_.empty() ? times() : times().subspan(file.begin, file.row_count());
+  }
 
   // One key for each reading of the row's numbers. The first is that in keys().
   KeyList ListKeys(uint64_t row_index) const;

@@ -25,7 +25,11 @@ class Planner {
  public:
   Planner(BlockingClient& client, const RowSpool& spool, const IdMatcher& ids,
           const PlanOptions& options)
-      : client_(client), spool_(spool), ids_(ids), options_(options) {
+      : client_(client),
+        spool_(spool),
+        ids_(ids),
+        options_(options),
+        handled_rows_(spool.row_count()) {
     for (const SpooledFile& file : spool.files()) {
       command_ =
           HashBytes(ViewBytes(std::array{spool.GetPrefixHash(file, file.row_count())}), command_);
@@ -62,8 +66,8 @@ class Planner {
           std::fill_n(history.handled_rows.begin(), record.row_count, true);
         }
       }
-      handled_rows_.insert(handled_rows_.end(), history.handled_rows.begin(),
-                           history.handled_rows.end());
+      std::copy_n(history.handled_rows.begin(), file.row_count(),
+                  handled_rows_.begin() + static_cast<ptrdiff_t>(file.begin));
       histories_.push_back(std::move(history));
       plan_.files.push_back({.record = {.is_shuffled = options_.is_shuffled,
                                         .row_count = file.row_count(),
@@ -86,39 +90,62 @@ class Planner {
     }
     std::vector<uint64_t> duplicate_rows;
     std::vector<uint64_t> changed_rows;
-    std::vector<uint64_t> first_rows;
+    std::vector<uint64_t> respelled_rows;
     std::vector<uint64_t> similar_rows;
-    for (const SpooledFile& file : spool_.files()) {
+    for (size_t file_index = 0; file_index < plan_.files.size(); ++file_index) {
+      const SpooledFile& file = spool_.files()[file_index];
       for (const uint64_t row : file.row_indices()) {
         if (!new_rows_[row]) continue;
         const auto local_match = spool_.keys().empty() ? kUnknownId : ids_.local_matches()[row];
         const auto match =
             spool_.keys().empty() ? kUnknownId : std::max(local_match, learned_matches[row]);
         if (match != kSameRow && file.may_be_truncated && row + 1 == file.end) {
-          return MakeError(StatusCode::kInvalidArgument,
-                           "{} ends in an unquoted value without a line feed, so that value may be "
-                           "truncated. Train the file once its writer has finished. If the line is "
-                           "complete, append a line feed: echo >> FILE",
-                           spool_.FormatLines({row}));
+          return MakeTruncatedRowError(spool_, file);
         }
         if (match == kUnknownId || (match == kSimilarId && options_.statements.are_rows_new)) {
           continue;
         }
         new_rows_[row] = false;
         // Every run of a file finds the duplicates within it, whatever has expired.
-        has_only_new_rows_ &= local_match == kSameRow && ids_.FindFirstRow(row) >= file.begin;
+        has_only_new_rows_ &= local_match == kSameRow && file.HasRow(ids_.FindFirstRow(row));
         if (local_match == kSameRow) duplicate_rows.push_back(row);
-        if (local_match == kChangedValues) first_rows.push_back(ids_.FindFirstRow(row));
-        if (match != kSameRow) (match == kSimilarId ? similar_rows : changed_rows).push_back(row);
+        if (match == kChangedValues) changed_rows.push_back(row);
+        if (match == kRespelledId) respelled_rows.push_back(row);
+        if (match == kSimilarId) similar_rows.push_back(row);
+        plan_.files[file_index].follows_earlier_files |=
+            local_match == kRespelledId || local_match == kSimilarId;
       }
     }
-    if (!options_.statements.skips_changed_rows) {
-      if (!changed_rows.empty()) return MakeChangedRowsError(spool_, changed_rows, first_rows);
-      if (!similar_rows.empty()) return MakeSimilarIdsError(spool_, similar_rows);
-    }
     AddNote("that repeat an earlier row and its id", duplicate_rows);
-    AddNote("whose id is known with other values", changed_rows);
+    RETURN_IF_ERROR(SkipChangedRows(std::move(changed_rows), respelled_rows));
+    if (!options_.statements.skips_changed_rows && !similar_rows.empty()) {
+      return MakeSimilarIdsError(spool_, similar_rows);
+    }
     AddNote("whose id is known in another spelling", similar_rows);
+    plan_.changed_row_count += similar_rows.size();
+    return OkStatus();
+  }
+
+  Status SkipChangedRows(std::vector<uint64_t> rows, const std::vector<uint64_t>& respelled_rows) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> relabelled_rows,
+                     ids_.FetchRelabelledRows(client_, rows));
+    std::ranges::copy(respelled_rows, std::back_inserter(rows));
+    const Statements& statements = options_.statements;
+    const auto& refused_rows = statements.skips_changed_rows ? relabelled_rows : rows;
+    if (!refused_rows.empty() && !statements.skips_relabelled_rows) {
+      std::vector<uint64_t> first_rows;
+      for (const uint64_t row : refused_rows) {
+        if (ids_.local_matches()[row] == kChangedValues)
+          first_rows.push_back(ids_.FindFirstRow(row));
+      }
+      return MakeChangedRowsError(spool_, refused_rows, first_rows, relabelled_rows);
+    }
+    AddNote("whose id is known with other values", rows);
+    if (!relabelled_rows.empty()) {
+      plan_.notes.push_back("Warning: the model does not learn their changed labels: " +
+                            FormatLabelChanges(spool_, relabelled_rows));
+    }
+    plan_.changed_row_count += rows.size();
     return OkStatus();
   }
 
@@ -274,15 +301,27 @@ class Planner {
       FilePlan& file = plan_.files[file_index];
       file.record.relies_on_statement = relies_on_statement_ ? 1 : 0;
       file.record.has_only_new_rows = has_only_new_rows_ ? 1 : 0;
-      const std::vector<uint64_t> order = ListSendOrder(file.record);
+      const SpooledFile& spooled_file = spool_.files()[file_index];
+      const std::span<const EventTime> times = spool_.GetTimes(spooled_file);
+      if (options_.is_sorted_by_time) SetTimeOrder(times, file.record);
+      const std::vector<uint64_t> order = ListSendOrder(file.record, times);
       for (uint64_t offset = 0; offset < order.size(); ++offset) {
         const uint64_t row = file.first_row_index + order[offset];
-        if (!new_rows_[row]) continue;
-        file.new_rows.push_back(row);
-        file.offsets.push_back(offset);
+        if (new_rows_[row]) {
+          file.new_rows.push_back(row);
+          file.offsets.push_back(offset);
+        } else if (!spool_.keys().empty() && ids_.local_matches()[row] >= kChangedValues) {
+          const uint64_t first_row = ids_.FindFirstRow(row);
+          if (new_rows_[first_row] && !spooled_file.HasRow(first_row)) {
+            file.repeated_rows.push_back({offset, first_row});
+          }
+        }
       }
-      uint64_t& run_index =
-          next_run_indices.try_emplace(file.source_hash, history.next_run_index).first->second;
+      const auto [entry, is_new_source] =
+          next_run_indices.try_emplace(file.source_hash, history.next_run_index);
+      // The runs of a source have no gap, and each may skip the rows of the one before.
+      file.follows_earlier_files |= !is_new_source;
+      uint64_t& run_index = entry->second;
       file.producer_id = file.new_rows.empty() ? history.last_producer_id
                                                : FormatProducerId(file.source_hash, run_index++);
     }

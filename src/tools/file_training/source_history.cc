@@ -1,7 +1,8 @@
 #include "tools/file_training/source_history.h"
 
 #include <algorithm>
-#include <numeric>
+#include <array>
+#include <cstddef>
 #include <set>
 
 #include "base/bytes.h"
@@ -29,21 +30,27 @@ StatusOr<std::vector<ProducerDescription>> FetchRuns(BlockingClient& client, uin
   }
 }
 
-std::optional<RunRecord> ParseRunRecord(std::string_view bytes) {
-  const auto record = ByteReader(bytes).ReadValue<RunRecord>();
-  const bool is_valid =
-      bytes.size() == sizeof(record) && record.format == RunRecord::kFormat && record.row_count > 0;
-  return is_valid ? std::optional(record) : std::nullopt;
+size_t GetRecordSize(uint32_t format) {
+  return format == RunRecord::kSortedFormat ? sizeof(RunRecord) : offsetof(RunRecord, order_hash);
 }
+
+uint64_t HashOrder(const std::vector<uint64_t>& order) { return HashBytes(ViewBytes(order)); }
 
 bool IsComplete(const ProducerDescription& producer, const RunRecord& record) {
   return producer.undone_ranges.empty() && producer.possibly_undone_ranges.empty() &&
          producer.ranges.front().first == 0 && producer.ranges.front().last >= record.row_count - 1;
 }
 
-// Marks the rows whose sequences the model certainly has.
-void MarkHandledRows(const ProducerDescription& producer, const RunRecord& record,
-                     std::vector<bool>& handled_rows) {
+// Marks the rows whose sequences the model certainly has. Returns whether it lacks all others.
+bool MarkHandledRows(const ProducerDescription& producer, const RunRecord& record,
+                     std::span<const EventTime> times, std::vector<bool>& handled_rows) {
+  if (IsComplete(producer, record)) {
+    std::fill_n(handled_rows.begin(), record.row_count, true);
+    return true;
+  }
+  const std::vector<uint64_t> order = ListSendOrder(record, times);
+  if (record.format == RunRecord::kSortedFormat && HashOrder(order) != record.order_hash)
+    return false;
   std::vector<bool> offsets(record.row_count);
   const auto fill_offsets = [&offsets](std::span<const ProducerDescription::Range> ranges,
                                        bool value) {
@@ -56,13 +63,26 @@ void MarkHandledRows(const ProducerDescription& producer, const RunRecord& recor
   fill_offsets(producer.ranges, true);
   fill_offsets(producer.undone_ranges, false);
   fill_offsets(producer.possibly_undone_ranges, false);
-  const std::vector<uint64_t> order = ListSendOrder(record);
   for (uint64_t offset = 0; offset < order.size(); ++offset) {
     if (offsets[offset]) handled_rows[order[offset]] = true;
   }
+  return producer.possibly_undone_ranges.empty();
 }
 
 }  // namespace
+
+std::optional<RunRecord> RunRecord::Parse(std::string_view bytes) {
+  std::string padded_bytes(bytes);
+  padded_bytes.resize(sizeof(RunRecord));
+  const auto record = ByteReader(padded_bytes).ReadValue<RunRecord>();
+  const bool is_valid = (record.format == kFormat || record.format == kSortedFormat) &&
+                        bytes.size() == GetRecordSize(record.format) && record.row_count > 0;
+  return is_valid ? std::optional(record) : std::nullopt;
+}
+
+std::string RunRecord::Serialize() const {
+  return std::string(ViewBytes(std::array{*this}).substr(0, GetRecordSize(format)));
+}
 
 uint64_t ComputeSourceHash(const RowSpool& spool, const SpooledFile& file) {
   return spool.GetPrefixHash(file, /*row_count=*/1) | 1;
@@ -87,7 +107,7 @@ StatusOr<SourceHistory> FetchSourceHistory(BlockingClient& client, const RowSpoo
   uint64_t complete_row_count = 0;               // Of the newest complete run.
   for (size_t index = runs.size(); index-- > 0;) {
     const ProducerDescription& producer = runs[index];
-    const std::optional<RunRecord> record = ParseRunRecord(producer.metadata);
+    const std::optional<RunRecord> record = RunRecord::Parse(producer.metadata);
     const bool is_prefix = record && StartsWithRows(spool, file, *record);
     history.has_other_rows |= !is_prefix && !producer.is_wholly_undone;
     // A run skips what earlier runs have handled, so its sequences include those rows.
@@ -114,8 +134,8 @@ StatusOr<SourceHistory> FetchSourceHistory(BlockingClient& client, const RowSpoo
       history.last_run = record;
       history.last_producer_id = FormatProducerId(source_hash, index);
     }
-    MarkHandledRows(producer, *record, history.handled_rows);
-    history.has_unknown_rows |= !producer.possibly_undone_ranges.empty();
+    history.has_unknown_rows |=
+        !MarkHandledRows(producer, *record, spool.GetTimes(file), history.handled_rows);
     if (IsComplete(producer, *record)) complete_row_count = record->row_count;
   }
   history.has_other_rows |= history.has_unknown_rows || history.has_similar_prefix;
@@ -123,12 +143,24 @@ StatusOr<SourceHistory> FetchSourceHistory(BlockingClient& client, const RowSpoo
   return history;
 }
 
-std::vector<uint64_t> ListSendOrder(const RunRecord& record) {
+void SetTimeOrder(std::span<const EventTime> times, RunRecord& record) {
+  if (std::ranges::is_sorted(times, {}, &EventTime::first)) return;
+  record.format = RunRecord::kSortedFormat;
+  record.order_hash = HashOrder(ListSendOrder(record, times));
+}
+
+std::vector<uint64_t> ListSendOrder(const RunRecord& record, std::span<const EventTime> times) {
+  // Rows with equal times are shuffled, because such a file may be sorted by label.
+  const bool is_sorted = record.format == RunRecord::kSortedFormat && !times.empty();
   std::vector<uint64_t> indices(record.row_count);
   Random random(1);
   for (uint64_t index = 0; index < record.row_count; ++index) {
     indices[index] = index;
-    if (record.is_shuffled != 0) std::swap(indices[index], indices[random.DrawBelow(index + 1)]);
+    if (record.is_shuffled != 0 || is_sorted)
+      std::swap(indices[index], indices[random.DrawBelow(index + 1)]);
+  }
+  if (is_sorted) {
+    std::ranges::stable_sort(indices, {}, [times](uint64_t index) { return times[index].first; });
   }
   return indices;
 }

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,9 +17,14 @@
 
 namespace neurocut::tools {
 
-// Stored as it is (docs/disk-formats.md).
+// Stored as it is (docs/disk-formats.md), but in kFormat without order_hash.
 struct RunRecord {
   static constexpr uint32_t kFormat = 5;
+  // With order_hash. A release that would misread the sequences ignores such a record.
+  static constexpr uint32_t kSortedFormat = 6;
+
+  static std::optional<RunRecord> Parse(std::string_view bytes);
+  std::string Serialize() const;
 
   uint32_t format = kFormat;
   uint8_t is_shuffled = 0;
@@ -31,12 +37,14 @@ struct RunRecord {
   uint64_t name_hash = 0;
   uint64_t command = 0;  // As in wire::FileRows.
   uint64_t searched_version = 0;
+  uint64_t order_hash = 0;  // Of ListSendOrder, if the run has sorted the rows by time.
 };
-static_assert(sizeof(RunRecord) == 48);
+static_assert(sizeof(RunRecord) == 56);
 
 struct SourceHistory {
   std::vector<bool> handled_rows;  // By index in the file: an earlier run has sent or skipped it.
-  // A rollback has undone a part of a run, and the cluster no longer knows which.
+  // The model has an unknown part of a run: the cluster no longer knows what a rollback has undone,
+  // or the run was sorted by another time column.
   bool has_unknown_rows = false;
   // The model has rows of a longer file with the same name and first row.
   bool has_longer_run = false;
@@ -62,8 +70,12 @@ bool StartsWithRows(const RowSpool& spool, const SpooledFile& file, const RunRec
 StatusOr<SourceHistory> FetchSourceHistory(BlockingClient& client, const RowSpool& spool,
                                            const SpooledFile& file, uint64_t name_hash);
 
-// For each offset, the index in the file of the row that a run sends there. Later runs decode the
-// sequences of earlier ones with this, so it must never change.
-std::vector<uint64_t> ListSendOrder(const RunRecord& record);
+// Makes `record` that of a run that sorts its rows by `times`, unless they ascend already.
+void SetTimeOrder(std::span<const EventTime> times, RunRecord& record);
+
+// For each offset, the index in the file of the row that a run sends there. `times` are the file's,
+// and only a sorted run needs them. Later runs decode the sequences of earlier ones with this, so
+// it must never change.
+std::vector<uint64_t> ListSendOrder(const RunRecord& record, std::span<const EventTime> times = {});
 
 }  // namespace neurocut::tools

@@ -9,8 +9,9 @@ namespace neurocut::tools {
 namespace {
 
 Status AddStatement(const std::string& text, int64_t now, Statements& statements) {
-  if (text == "corrected") {
+  if (text == "corrected" || text == "stale-labels") {
     statements.skips_changed_rows = true;
+    statements.skips_relabelled_rows |= text == "stale-labels";
     return OkStatus();
   }
   if (text == "complete") {
@@ -37,7 +38,8 @@ Status AddStatement(const std::string& text, int64_t now, Statements& statements
   } else if (!text.starts_with("learned-rows=") ||
              !absl::SimpleAtoi(value, &statements.learned_row_count.emplace())) {
     return absl::InvalidArgumentError(
-        "expected new, corrected, complete, exact-ids, disjoint-files, learned-rows=N or "
+        "expected new, corrected, stale-labels, complete, exact-ids, disjoint-files, "
+        "learned-rows=N or "
         "learned-until=TIME");
   }
   return OkStatus();

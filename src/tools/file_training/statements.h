@@ -24,9 +24,10 @@ struct Statements {
   std::optional<uint64_t> learned_row_count;  // From the file's first row on.
   std::optional<int64_t> learned_until;       // The last second, as a Unix time.
   bool skips_changed_rows = false;
-  bool are_ids_exact = false;       // Although they look rounded.
-  bool are_rows_complete = false;   // Although their labels look like those of a backlog.
-  bool are_files_disjoint = false;  // Although they have equal rows.
+  bool skips_relabelled_rows = false;  // Implies skips_changed_rows.
+  bool are_ids_exact = false;          // Although they look rounded.
+  bool are_rows_complete = false;      // Although their labels look like those of a backlog.
+  bool are_files_disjoint = false;     // Although they have equal rows.
 };
 
 }  // namespace neurocut::tools

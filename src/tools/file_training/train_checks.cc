@@ -46,8 +46,11 @@ Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan) {
   const auto has_new_rows = [](const FilePlan& file) { return !file.new_rows.empty(); };
   if (std::ranges::count_if(plan.files, has_new_rows) < 2) return OkStatus();
   LabelOrderChecker checker;  // Its line numbers are indices in `spool`.
-  for (const FilePlan& file : plan.files | std::views::filter(has_new_rows)) {
-    for (const uint64_t index : ListSendOrder(file.record)) {
+  for (size_t file_index = 0; file_index < plan.files.size(); ++file_index) {
+    const FilePlan& file = plan.files[file_index];
+    if (!has_new_rows(file)) continue;
+    for (const uint64_t index :
+         ListSendOrder(file.record, spool.GetTimes(spool.files()[file_index]))) {
       checker.AddRow(spool.GetLabel(file.first_row_index + index), file.first_row_index + index);
     }
   }
@@ -61,6 +64,16 @@ Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan) {
                    run->row_count, spool.FormatLines({run->first_line_number}),
                    spool.FormatLines({run->last_line_number}),
                    run->label ? "positive" : "negative");
+}
+
+Status CheckRowOrder(const RowSpool& spool, const SpooledFile& file, const FilePlan& plan) {
+  LabelOrderChecker checker;
+  for (const uint64_t index : ListSendOrder(plan.record, spool.GetTimes(file))) {
+    checker.AddRow(spool.GetLabel(file.begin + index), spool.GetLineNumber(file.begin + index));
+  }
+  const Status status = checker.CheckOrder();
+  return plan.record.format == RunRecord::kSortedFormat ? AddContext(status, "in time order")
+                                                        : status;
 }
 
 Status CheckShuffledRows(const RowSpool& spool, const SpooledFile& file,

@@ -11,9 +11,12 @@
 
 namespace neurocut::tools {
 
-// Fails if several files have new rows, and their concatenation is grouped by label. A shuffle
-// does not mix files.
+// Fails if several files have new rows, and their concatenation is grouped by label. No batch
+// mixes files.
 Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan);
+
+// Fails if `file`, in the order in which `plan` sends it, is grouped by label.
+Status CheckRowOrder(const RowSpool& spool, const SpooledFile& file, const FilePlan& plan);
 
 // In all of these, `rows` are indices in `spool`, in the order of sending.
 

@@ -18,6 +18,11 @@ namespace {
 // A search that has missed the start of another run of its source takes that run for another file.
 constexpr int kMaxRefusalCount = 3;
 
+// Online learning follows the latest rows, so those must be the newest.
+bool IsSortedByTime(const RowSpool& spool, const TrainOptions& options) {
+  return !spool.time_column().empty() && options.table.row_order == RowOrder::kFileUnlessGrouped;
+}
+
 class Trainer {
  public:
   Trainer(BlockingClient& client, const ModelDescription& model, const TrainOptions& options,
@@ -44,12 +49,14 @@ class Trainer {
                        {.statements = statements_,
                         .source_name = options_.source_name,
                         .is_shuffled = options_.table.row_order == RowOrder::kShuffled,
+                        .is_sorted_by_time = IsSortedByTime(spool_, options_),
                         .searched_version = searched_version,
                         .has_learned_ids = state.has_ids()});
       Status status = plan.status();
       if (plan.ok()) {
-        ASSIGN_OR_RETURN(const std::vector<BatchPlan> batches, PlanFileBatches(*plan));
+        ASSIGN_OR_RETURN(const std::vector<ScheduledBatch> batches, ScheduleFileBatches(*plan));
         RETURN_IF_ERROR(CheckNewRows(*plan));
+        RETURN_IF_ERROR(CheckLabels(batches));
         if (conflict_count == 0) std::ranges::for_each(plan->notes, options_.on_note);
         status = SendFiles(*plan, batches, searched_version);
         if (IsSearchConflict(status)) options_.on_conflict(++conflict_count);
@@ -75,52 +82,54 @@ class Trainer {
                      state.last_rollback_version());
   }
 
-  StatusOr<std::vector<BatchPlan>> PlanFileBatches(const SendPlan& plan) const {
+  StatusOr<std::vector<ScheduledBatch>> ScheduleFileBatches(const SendPlan& plan) const {
     const BatchOptions batch_options = {.batch_rows = options_.batch_rows,
                                         .step_rows = options_.step_rows,
                                         .max_rows_in_flight = options_.max_rows_in_flight};
-    std::vector<BatchPlan> plans;
-    for (const FilePlan& file : plan.files) {
-      ASSIGN_OR_RETURN(BatchPlan batches,
-                       PlanBatches(spool_, file.new_rows, model_, batch_options));
-      plans.push_back(std::move(batches));
-    }
-    return plans;
+    return ScheduleBatches(spool_, plan, batch_options, IsSortedByTime(spool_, options_));
   }
 
   Status CheckNewRows(const SendPlan& plan) {
     if (options_.table.row_order != RowOrder::kFile) RETURN_IF_ERROR(CheckFileOrder(spool_, plan));
-    std::vector<bool> labels;
-    std::vector<float> weights;
     for (size_t index = 0; index < plan.files.size(); ++index) {
       const SpooledFile& file = spool_.files()[index];
       const std::vector<uint64_t>& rows = plan.files[index].new_rows;
       if (rows.empty()) continue;
-      for (const uint64_t row : rows) {
-        labels.push_back(spool_.GetLabel(row));
-        if (spool_.has_weights()) weights.push_back(spool_.GetWeight(row));
-      }
       Status status = options_.merges_spellings ? OkStatus() : file.spelling_error;
       if (options_.table.row_order == RowOrder::kShuffled) {
         status.Update(CheckShuffledRows(spool_, file, rows));
       }
+      if (IsSortedByTime(spool_, options_))
+        status.Update(CheckRowOrder(spool_, file, plan.files[index]));
       RETURN_IF_ERROR(plan.files.size() > 1 ? AddContext(status, file.path) : status);
       // This counts as score traffic, so it is done only for a limit that ordinary rows may reach.
       if (model_.max_visits_per_row < model::ModelSettings().max_visits_per_row) {
         RETURN_IF_ERROR(CheckWorkLimit(client_, model_, spool_, rows));
       }
     }
+    return OkStatus();
+  }
+
+  Status CheckLabels(std::span<const ScheduledBatch> batches) {
+    std::vector<bool> labels;
+    std::vector<float> weights;
+    for (const ScheduledBatch& batch : batches) {
+      for (const uint64_t row : batch.rows()) {
+        labels.push_back(spool_.GetLabel(row));
+        if (spool_.has_weights()) weights.push_back(spool_.GetWeight(row));
+      }
+    }
     if (labels.empty() || statements_.are_rows_complete) return OkStatus();
     ASSIGN_OR_RETURN(const LabelGuards guards, FetchLabelGuards(client_));
     const FileLabels file_labels{std::move(labels), std::move(weights), !spool_.times().empty()};
     return CheckFileLabels(guards, file_labels, [&](size_t index) {
-      auto file = plan.files.begin();
-      for (; index >= file->new_rows.size(); ++file) index -= file->new_rows.size();
-      return spool_.FormatLines({file->new_rows[index]});
+      auto batch = batches.begin();
+      for (; index >= batch->rows().size(); ++batch) index -= batch->rows().size();
+      return spool_.FormatLines({batch->rows()[index]});
     });
   }
 
-  Status SendFiles(const SendPlan& plan, std::span<const BatchPlan> batches,
+  Status SendFiles(const SendPlan& plan, std::span<const ScheduledBatch> batches,
                    uint64_t searched_version) {
     std::random_device device;
     wire::FileRows common_rows;
@@ -132,17 +141,14 @@ class Trainer {
     common_rows.set_has_statement(statements_.DeclaresNewRows());
     if (statements_.learned_until) common_rows.set_learned_until(*statements_.learned_until);
     summary_.skipped_row_count = summary_.row_count - summary_.applied_row_count;
-    for (const FilePlan& file : plan.files) summary_.skipped_row_count -= file.new_rows.size();
-    options_.on_progress(summary_);
-    for (size_t index = 0; index < plan.files.size(); ++index) {
-      const FilePlan& file = plan.files[index];
+    summary_.changed_row_count = plan.changed_row_count;
+    for (const FilePlan& file : plan.files) {
+      summary_.skipped_row_count -= file.new_rows.size();
       if (!file.producer_id.empty()) summary_.producer_id = file.producer_id;
-      if (file.new_rows.empty()) continue;
-      RETURN_IF_ERROR(BatchSender(client_, spool_, file, batches[index], common_rows, options_,
-                                  statements_, summary_)
-                          .SendRows());
     }
-    return OkStatus();
+    options_.on_progress(summary_);
+    return BatchSender(client_, spool_, common_rows, options_, statements_, summary_)
+        .SendBatches(batches);
   }
 
   BlockingClient& client_;
@@ -226,12 +232,18 @@ StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription
                                                     now, options.paths.size() > 1));
   TableOptions table = options.table;
   table.accepts_empty_input = options.paths.size() > 1;  // Spark writes empty part files.
+  const bool is_sorted_by_time = IsSortedByTime(spool, options);
+  if (is_sorted_by_time) table.row_order = RowOrder::kFile;  // CheckRowOrder follows the sort.
   for (const std::string& path : options.paths) {
     RETURN_IF_ERROR(spool.AddFile(path, model, table, [&](const std::string& note) {
       options.on_note(options.paths.size() > 1 ? fmt::format("{}: {}", path, note) : note);
     }));
   }
   RETURN_IF_ERROR(CheckInputs(spool, options, statements));
+  if (is_sorted_by_time && !std::ranges::is_sorted(spool.times(), {}, &EventTime::first)) {
+    options.on_note("Sorting the rows by time; --keep-order sends them as they are");
+  }
+  if (options.table.row_order != RowOrder::kFile) spool.SortFilesByTime();
   ASSIGN_OR_RETURN(
       TrainSummary summary,
       Trainer(client, model, options, statements, spool, state.last_rollback_version()).Run());

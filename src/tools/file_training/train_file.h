@@ -20,6 +20,8 @@ struct TrainSummary {
   uint64_t applied_row_count = 0;
   // Not new, or applied by an attempt whose acknowledgement was lost.
   uint64_t skipped_row_count = 0;
+  uint64_t changed_row_count =
+      0;  // Those of the skipped rows that the model has with other values.
   uint64_t version = 0;
   // The applied rows before they were learned, in the order of sending.
   std::vector<Prediction> predictions;

@@ -168,6 +168,7 @@ class CsvReader final : public TableReader {
     row.may_be_truncated = !is_terminated && parser_.records().empty() && start_.lines.empty() &&
                            (uses_.back().slot != columns_.field_count() ||
                             columns_.labels().IsPrefixOfOppositeLabel(cells[uses_.size() - 1]));
+    if (row.may_be_truncated) row.compressor_name = lines_.GetCompressorName();
     for (size_t index = 0; index < uses_.size(); ++index) {
       const ColumnUse& use = uses_[index];
       if (use.id_index) row.ids[*use.id_index] = cells[index];

@@ -41,6 +41,7 @@ class GzipDecompressor final : public Decompressor {
   }
 
   bool IsComplete() const override { return is_complete_; }
+  std::string_view GetProgramName() const override { return "gzip"; }
 
  private:
   z_stream stream_{};
@@ -70,6 +71,7 @@ class ZstdDecompressor final : public Decompressor {
   }
 
   bool IsComplete() const override { return is_complete_; }
+  std::string_view GetProgramName() const override { return "zstd"; }
 
  private:
   std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};

@@ -29,6 +29,8 @@ class Decompressor {
   virtual StatusOr<size_t> Decompress(std::string_view& input, std::span<char> output) = 0;
   // Whether the input may end after the bytes so far.
   virtual bool IsComplete() const = 0;
+  // "gzip" or "zstd".
+  virtual std::string_view GetProgramName() const = 0;
 };
 
 }  // namespace neurocut::tools

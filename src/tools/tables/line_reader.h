@@ -31,6 +31,10 @@ class LineReader {
   char last_byte() const { return last_byte_; }
   // False for a last line that the input does not terminate.
   bool has_line_feed() const { return last_byte_ == '\n'; }
+  // Empty for uncompressed input.
+  std::string_view GetCompressorName() const {
+    return decompressor_ ? decompressor_->GetProgramName() : "";
+  }
   uint64_t line_number() const { return line_number_; }
   const std::string& name() const { return name_; }
 

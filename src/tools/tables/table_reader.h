@@ -71,7 +71,8 @@ struct TableRow {
   uint64_t line_number = 0;
   // The input ends in this row, without a line feed, and a part of its last cell would be valid.
   bool may_be_truncated = false;
-  std::vector<std::string> ids;  // The unconverted text of each of TableOptions::id_columns.
+  std::string_view compressor_name;  // With may_be_truncated: LineReader::GetCompressorName.
+  std::vector<std::string> ids;      // The unconverted text of each of TableOptions::id_columns.
   // The name and text of each scalar cell whose column is no field, label or weight.
   // Valid until the reader's next row.
   std::vector<std::pair<std::string_view, std::string_view>> other_cells;

@@ -8,12 +8,6 @@
 namespace neurocut::tools {
 namespace {
 
-ModelDescription MakeModel(size_t field_count, uint64_t hidden_neuron_count) {
-  return {.features = model::FeatureSettings{.categorical = std::vector<std::string>(field_count)},
-          .input_count = 1000,
-          .neuron_count = 1000 + hidden_neuron_count};
-}
-
 std::vector<bool> DrawLabels(uint64_t seed, size_t row_count, double positive_share) {
   Random random(seed);
   std::vector<bool> labels;
@@ -32,7 +26,8 @@ class BatchPlanTest : public TrainFixture {
   // Returns the plan for a file with `labels`, whose rows have a value of `value_size` bytes.
   StatusOr<BatchPlan> PlanFile(const std::vector<bool>& labels, const BatchOptions& options,
                                size_t field_count = 1, size_t value_size = 1) {
-    ModelDescription model = MakeModel(field_count, 32);
+    ModelDescription model = {
+        .features = model::FeatureSettings{.categorical = std::vector<std::string>(field_count)}};
     std::string text = "y";
     std::string cells;
     for (size_t slot = 0; slot < field_count; ++slot) {
@@ -46,7 +41,7 @@ class BatchPlanTest : public TrainFixture {
                                   [](const std::string&) {}));
     std::vector<uint64_t> rows(labels.size());
     std::iota(rows.begin(), rows.end(), 0);
-    return PlanBatches(spool, rows, model, options);
+    return PlanBatches(spool, rows, options);
   }
 };
 

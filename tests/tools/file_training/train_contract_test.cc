@@ -42,9 +42,36 @@ TEST_F(TrainContractTest, KnownIdWithOtherValuesIsRefusedUnlessCorrected) {
                 HasSubstr(R"(lines 7 to 8, 11, 102: the id in the column "id" is that of a )"
                           "learned row or an earlier row (line 72)"));
   }
+  EXPECT_THAT(GetRefusal("a.csv", edited, as_corrected), testing::StartsWith("line 7: the id"));
+  edited[5].label = events[5].label;
   ASSERT_EQ(Train("a.csv", edited, as_corrected), OkStatus());
   ASSERT_EQ(Train("a.csv", edited), OkStatus());
   ExpectOnlyLearned(events);
+}
+
+TEST_F(TrainContractTest, LateChargebacksAreNoCorrections) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 60), with_both), OkStatus());
+  // With the time of the payment, with their own, and within the file.
+  for (const auto& [index, delay] : {std::pair(0, 0), std::pair(0, 500), std::pair(60, 500)}) {
+    Events rows = Slice(events, 60, 100);
+    ASSERT_FALSE(events[index].label);
+    rows.push_back(events[index]);
+    rows.back().label = true;
+    rows.back().time += delay;
+    for (const TrainOptions& options : {TrainOptions(), as_corrected}) {
+      EXPECT_THAT(GetRefusal("b.csv", rows, options),
+                  testing::AllOf(HasSubstr("line 42: 1 from negative to positive"),
+                                 testing::Not(HasSubstr("--assume corrected"))));
+    }
+    const uint64_t version = service.GetVersion();
+    notes.clear();
+    const TrainSummary summary =
+        TrainPaths({WriteFile("b.csv", rows)}, {.statements = {"stale-labels"}}).value();
+    EXPECT_EQ(summary.changed_row_count, 1);
+    EXPECT_THAT(notes, HasSubstr("does not learn their changed labels: 1 from negative"));
+    ExpectOnlyLearned(events);
+    service.RollBack(version);
+  }
 }
 
 TEST_F(TrainContractTest, RespelledIdIsNeverTakenForNewWithoutAStatement) {

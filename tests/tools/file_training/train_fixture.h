@@ -157,7 +157,8 @@ class TableService final : public runtime::GatewayService {
     const std::lock_guard lock(mutex_);
     if (query.has_horizon() && horizon_hook_) std::exchange(horizon_hook_, nullptr)();
     queried_key_count_ += query.id_keys_size();
-    on_reply(runtime::ProducerReply{.learned_rows = table_.QueryLearnedRows(query)});
+    on_reply(runtime::ProducerReply{.version = table_.version(),
+                                    .learned_rows = table_.QueryLearnedRows(query)});
   }
 
   void Score(runtime::ScoreRequest /*request*/,

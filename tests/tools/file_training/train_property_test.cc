@@ -112,10 +112,10 @@ class TrainPropertyTest : public TrainFixture, public testing::WithParamInterfac
     if (status.ok()) return;
     options.statements = {MakeStatement(file)};
     // The rows that were learned before the time column was declared count as changed.
-    if (GetMessage(status).contains("--assume corrected")) {
+    if (GetMessage(status).contains("cannot be replaced")) {
       EXPECT_TRUE(has_late_times) << status;
     }
-    if (has_late_times) options.statements.emplace_back("corrected");
+    if (has_late_times) options.statements.emplace_back("stale-labels");
     EXPECT_EQ(RunTrain({file}, options), OkStatus()) << status << " " << options.statements[0];
   }
 
@@ -176,6 +176,8 @@ class TrainPropertyTest : public TrainFixture, public testing::WithParamInterfac
     const Status status = RunTrain({file}, options);
     EXPECT_FALSE(status.ok());
     options.statements = {"corrected"};
+    EXPECT_FALSE(RunTrain({file}, options).ok());
+    options.statements = {"stale-labels"};
     RunTrain({file}, options).IgnoreError();
   }
 

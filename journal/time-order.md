@@ -1,0 +1,26 @@
+# The order in which `train` sends timed rows
+
+## Problem
+
+The model follows its latest rows. `train` sent rows as given, even with `--time-column`, so a newest-first export or `day-*.csv` in shell order taught it the oldest attacks last
+([the bug](bug-train-ignores-time-order.md)).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse unsorted input | Nothing is ambiguous, and most exports have a few late rows. Daily files would need an option. |
+| Sort only the files | Leaves a newest-first export, and part files that each span the whole period. |
+| One producer for all rows of a command, sorted | Exact, but a file's progress would depend on the other files, so it could not resume or grow alone. |
+| Sort each file, and merge the files' batches (chosen) | A row is about one batch of each file away from its exact position. Each file keeps its producer. |
+
+## Details
+
+- **Resuming.** A run's sequences are offsets in its order, which now depends on the times. Its record has format 6, with a hash of that order. With another time column the hash differs, and the run's rows count as unknown.
+  `622ba7d2` ignores such a record, and so relies on ids or refuses. A file that already ascends keeps format 5.
+- **Equal times** in an unsorted file are shuffled. A stable sort would turn a file that is sorted by label, and has only dates, into days that each end with all their frauds.
+- **Groups of one label** are judged after the sort, so good rows followed by chargebacks pass if their times mix them.
+- **Repeated ids.** A batch also marks the skipped rows around it as handled. If the file that sends such a row came later, a kill between the two would lose it. So files are ordered by their latest time before ids are compared,
+  and a batch follows every batch whose rows it skips. A barrier between whole files was the first plan; one shared row would then have put part files out of order.
+- **One digest.** A step limit holds for each producer, so batches of two files in flight could share a step by timing. The sender waits at each change of file. Part files thus lose the rows that are sent ahead.
+- **Not covered.** A later command with older rows, such as a backfill, is still learned last. Files with the same first row are sent one after another. Files of one label each are still refused, since no batch mixes files.
