@@ -19,6 +19,7 @@ SUBNET_PREFIX = "192.168.84"
 LOOP_DEVICE_MAJOR = 7
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+UNMOUNT_TIMEOUT_SECONDS = 30
 
 
 def run_command(*arguments, input_text=None):
@@ -119,7 +120,12 @@ class VirtualHost:
             fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, flags)
         finally:
             os.close(descriptor)
-        run_command("umount", self._mount_point)
+        # `ip netns pids` omits a killed process whose other threads still have its files open.
+        deadline = time.monotonic() + UNMOUNT_TIMEOUT_SECONDS
+        while subprocess.run(["umount", self._mount_point], capture_output=True).returncode != 0:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"cannot unmount {self._mount_point}")
+            time.sleep(0.05)
         self._mount_disk_image()
 
     def save_disk_snapshot(self):
