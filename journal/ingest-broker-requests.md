@@ -28,6 +28,10 @@ The process then exits without the earlier exit handlers, because OpenSSL's woul
 The join of labels is one task. No step is built while it is suspended, since its watermark may then be ahead of its other bounds. So a hung labels partition still holds training, as it must, and the hourly
 expiry holds it for up to 10 s if a partition of the transactions has no working leader. Rows are merged by time, so the other partitions wait up to 5 s for the first attempt to open one, and not for later attempts.
 
+A first version repeated a metadata request with growing timeouts, expecting another broker to get it. librdkafka prefers the broker that it used last, so a hung one got every attempt, and a test's healthy
+partition stalled for 120 s. It had to open again because an error does not tell its broker, and so failed every cursor. A cursor now fails only if its own broker answers no fetch within 2 s of an error, and the
+client for queries drops a connection after 10 s instead of 60.
+
 ## Not skipping
 
 A cursor takes messages from one connection to one broker. It fails if a message has another broker id, if an interceptor sees a new handshake with its broker, if the topic was missing, or if the process was paused for

@@ -18,13 +18,8 @@ constexpr QueryResult kTimeoutResult = {RD_KAFKA_RESP_ERR__TIMED_OUT};
 
 QueryResult QueryPartitionCount(rd_kafka_t* handle, rd_kafka_topic_t* topic) {
   const rd_kafka_metadata_t* reply = nullptr;
-  rd_kafka_resp_err_t code = RD_KAFKA_RESP_ERR_NO_ERROR;
-  // Each attempt asks any connected broker, so one that hangs costs only a part of the timeout.
-  for (const int percent : {5, 10, 25, 60}) {
-    code = rd_kafka_metadata(handle, /*all_topics=*/0, topic, &reply,
-                             kBrokerTimeoutMs * percent / 100);
-    if (code != RD_KAFKA_RESP_ERR__TIMED_OUT && code != RD_KAFKA_RESP_ERR__TRANSPORT) break;
-  }
+  const rd_kafka_resp_err_t code =
+      rd_kafka_metadata(handle, /*all_topics=*/0, topic, &reply, kBrokerTimeoutMs);
   if (code != RD_KAFKA_RESP_ERR_NO_ERROR) return {code};
   const KafkaPointer<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(reply);
   if (reply->topic_cnt != 1) return {RD_KAFKA_RESP_ERR__BAD_MSG};
@@ -45,7 +40,10 @@ QueryResult QueryOffset(rd_kafka_t* handle, const TopicPartition& partition, int
 }  // namespace
 
 StatusOr<BrokerQueries> BrokerQueries::Create(const IngestOptions& options) {
-  ASSIGN_OR_RETURN(auto client, PartitionCursor::CreateClient(options, /*prefetch_bytes=*/4 << 20));
+  // librdkafka asks its most recently used broker for metadata, so a hung one must be disconnected.
+  ASSIGN_OR_RETURN(auto client,
+                   PartitionCursor::CreateClient(options, /*prefetch_bytes=*/4 << 20,
+                                                 /*request_timeout=*/kBrokerTimeoutMs * 1ms));
   return BrokerQueries(std::move(client));
 }
 

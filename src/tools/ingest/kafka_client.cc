@@ -93,23 +93,23 @@ std::string RedactValues(std::string text, const KafkaProperties& properties) {
 // Observes the responses on librdkafka's threads, before their messages are queued. Thread-safe.
 class KafkaClient::ConnectionHistory {
  public:
+  struct Broker {
+    TimePoint fetch_time = kDistantPast;
+    TimePoint reconnect_time = kDistantPast;  // Of the first handshake after a fetch.
+  };
+
   static rd_kafka_resp_err_t AddInterceptor(rd_kafka_t* handle, const rd_kafka_conf_t*,
                                             void* history, char*, size_t) {
     return rd_kafka_interceptor_add_on_response_received(handle, "neurocut", RecordResponse,
                                                          history);
   }
 
-  TimePoint GetReconnectTime(int32_t broker_id) {
+  Broker GetBroker(int32_t broker_id) {
     const std::lock_guard lock(mutex_);
-    return brokers_[broker_id].reconnect_time;
+    return brokers_[broker_id];
   }
 
  private:
-  struct Broker {
-    bool has_fetched = false;  // On the present connection.
-    TimePoint reconnect_time = kDistantPast;
-  };
-
   static rd_kafka_resp_err_t RecordResponse(rd_kafka_t*, int, const char*, int32_t broker_id,
                                             int16_t api_key, int16_t, int32_t, size_t, int64_t,
                                             rd_kafka_resp_err_t code, void* history) {
@@ -118,8 +118,11 @@ class KafkaClient::ConnectionHistory {
     ConnectionHistory& self = *static_cast<ConnectionHistory*>(history);
     const std::lock_guard lock(self.mutex_);
     Broker& broker = self.brokers_[broker_id];
-    if (api_key == kFetchKey && code == RD_KAFKA_RESP_ERR_NO_ERROR) broker.has_fetched = true;
-    if (api_key == kApiVersionsKey && broker.has_fetched) broker = {false, BootClock::now()};
+    if (api_key == kFetchKey && code == RD_KAFKA_RESP_ERR_NO_ERROR) {
+      broker.fetch_time = BootClock::now();
+    } else if (api_key == kApiVersionsKey && broker.fetch_time > broker.reconnect_time) {
+      broker.reconnect_time = BootClock::now();
+    }
     return RD_KAFKA_RESP_ERR_NO_ERROR;
   }
 
@@ -191,7 +194,11 @@ uint64_t KafkaClient::PollErrorCount() {
 }
 
 TimePoint KafkaClient::GetInterruptionTime(int32_t broker_id) const {
-  return std::max(interruption_time_, connections_->GetReconnectTime(broker_id));
+  return std::max(interruption_time_, connections_->GetBroker(broker_id).reconnect_time);
+}
+
+TimePoint KafkaClient::GetFetchTime(int32_t broker_id) const {
+  return connections_->GetBroker(broker_id).fetch_time;
 }
 
 Status KafkaClient::MakeRequestError(std::string_view context, rd_kafka_resp_err_t code) {

@@ -72,6 +72,8 @@ class KafkaClient {
   // The last time at which a broker's log may have been replaced unseen: a connection that had
   // fetched from it was reopened, a topic was missing, or this process resumed after a long pause.
   TimePoint GetInterruptionTime(int32_t broker_id) const;
+  // When the broker last answered a fetch.
+  TimePoint GetFetchTime(int32_t broker_id) const;
   // Returns a kUnavailable error. For a timeout, it includes the cause of the last failed
   // connection.
   Status MakeRequestError(std::string_view context, rd_kafka_resp_err_t code);

@@ -8,6 +8,8 @@ namespace neurocut::tools::ingest {
 namespace {
 
 constexpr size_t kMaxBufferedMessageCount = 256;
+// librdkafka waits up to a second before it refills a queue that was full.
+constexpr Duration kMaxSilenceAfterError = 2s;
 constexpr std::array kCorruptionCodes = {
     RD_KAFKA_RESP_ERR__BAD_MSG, RD_KAFKA_RESP_ERR__BAD_COMPRESSION,
     RD_KAFKA_RESP_ERR__NOT_IMPLEMENTED, RD_KAFKA_RESP_ERR_INVALID_MSG};
@@ -15,7 +17,8 @@ constexpr std::array kCorruptionCodes = {
 }  // namespace
 
 StatusOr<std::unique_ptr<KafkaClient>> PartitionCursor::CreateClient(const IngestOptions& options,
-                                                                     size_t prefetch_bytes) {
+                                                                     size_t prefetch_bytes,
+                                                                     Duration request_timeout) {
   // librdkafka keeps about this much beside each message's value.
   constexpr size_t kMessageOverheadBytes = 300;
   return KafkaClient::Create(
@@ -26,6 +29,7 @@ StatusOr<std::unique_ptr<KafkaClient>> PartitionCursor::CreateClient(const Inges
        {"enable.auto.commit", "false"},
        {"enable.auto.offset.store", "false"},
        {"check.crcs", "true"},
+       {"socket.timeout.ms", std::to_string(request_timeout / 1ms)},
        // Other requests to a broker wait behind a fetch.
        {"fetch.wait.max.ms", "50"},
        {"fetch.max.bytes", "16777216"},
@@ -60,12 +64,18 @@ Status PartitionCursor::FillBuffer() {
     if (!message) break;
     buffer_.push_back(std::move(message));
   }
-  // A partition that still gets messages is not on the broker that has failed.
+  if (!broker_id_ && !buffer_.empty()) broker_id_ = rd_kafka_message_broker_id(buffer_[0].get());
+  // An error does not tell its broker. One that still answers fetches has not failed.
+  const TimePoint now = BootClock::now();
   const uint64_t error_count = client_.PollErrorCount();
-  if (std::exchange(error_count_, error_count) != error_count && buffer_.empty()) {
+  if (std::exchange(error_count_, error_count) != error_count)
+    error_time_ = std::min(error_time_, now);
+  if (!buffer_.empty() || (broker_id_ && client_.GetFetchTime(*broker_id_) > error_time_)) {
+    error_time_ = kDistantFuture;
+  }
+  if (now - kMaxSilenceAfterError > error_time_) {
     return client_.MakeRequestError("cannot fetch", RD_KAFKA_RESP_ERR__TRANSPORT);
   }
-  if (!broker_id_ && !buffer_.empty()) broker_id_ = rd_kafka_message_broker_id(buffer_[0].get());
   if (broker_id_ && client_.GetInterruptionTime(*broker_id_) > open_time_) {
     return MakeError(StatusCode::kUnavailable, "the fetches from broker {} were interrupted",
                      *broker_id_);

@@ -43,7 +43,8 @@ class PartitionCursor {
                                                          const TopicPartition& partition,
                                                          int64_t offset);
   static StatusOr<std::unique_ptr<KafkaClient>> CreateClient(const IngestOptions& options,
-                                                             size_t prefetch_bytes);
+                                                             size_t prefetch_bytes,
+                                                             Duration request_timeout = 60s);
   ~PartitionCursor();
 
   // Never blocks. Returns nullopt if no message has arrived, or on reaching the end. After an
@@ -75,7 +76,8 @@ class PartitionCursor {
   KafkaClient& client_;
   rd_kafka_topic_t* const topic_;
   const TopicPartition partition_;
-  uint64_t error_count_;  // When a message last arrived.
+  uint64_t error_count_;
+  TimePoint error_time_ = kDistantFuture;  // Of the first error that no response has followed.
   const TimePoint open_time_ = BootClock::now();
   std::optional<int32_t> broker_id_;  // Of the first response.
   std::deque<RawMessage> buffer_;     // Received before any interruption.

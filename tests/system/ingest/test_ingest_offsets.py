@@ -160,18 +160,25 @@ def test_offsets_of_another_client_after_deleted_offsets_stop_ingest(stream):
 def test_short_claim_ahead_of_a_busy_stream_is_noticed(stream):
     (partition,) = stream.broker.create_topic("payments")
     partition.append_values(stream.rows.create_rows(20_000))
-    ingest = stream.start_ingest(step_rows=5)
-    stream.wait_for_applied_rows(1)
-    ingest.process.send_signal(signal.SIGSTOP)
-    offset = stream.fetch_ranges()[-1][1] + 100
-    claim = {"producer_id": "kafka:payments:0", "sequence": offset, "last_sequence": offset}
-    stream.cluster.get_gateway().send_until_decided("/v1/train", claim)
-    ingest.process.send_signal(signal.SIGCONT)
-    wait_until(
-        lambda: ingest.process.poll() is not None or stream.fetch_ranges()[0][1] > offset,
-        "ingest exits or passes the claim",
-    )
-    assert ingest.process.poll() == 1
+    skip_arguments = []
+    # A claim is noticed by chance if no batch was in flight behind it, so three must be.
+    for _ in range(3):
+        row_count = stream.cluster.get_gateway().get_model_state()[1]
+        ingest = stream.start_ingest(*skip_arguments, step_rows=5)
+        stream.wait_for_applied_rows(row_count + 50)
+        ingest.process.send_signal(signal.SIGSTOP)
+        offset = stream.fetch_ranges()[-1][1] + 100
+        claim = {"producer_id": "kafka:payments:0", "sequence": offset, "last_sequence": offset}
+        stream.cluster.get_gateway().send_until_decided("/v1/train", claim)
+        ingest.process.send_signal(signal.SIGCONT)
+        wait_until(
+            lambda process=ingest.process, offset=offset: (
+                process.poll() is not None or stream.fetch_ranges()[0][1] > offset
+            ),
+            "ingest exits or passes the claim",
+        )
+        assert ingest.process.poll() == 1
+        skip_arguments.append(f"--skip-offsets=payments:0:{offset}")
 
 
 def test_compacted_message_needs_a_later_one_with_its_key(stream):
@@ -251,12 +258,10 @@ def test_invalid_sasl_options_print_no_value(stream, tmp_path):
     assert "c2VjcmV0" not in stream.run_ingest(kafka_options_file=options_file, exit_status=1)
 
 
-@pytest.mark.parametrize(("first_offset", "skipped_count"), [(0, 0), (10**9, 0), (0, 200_000)])
+@pytest.mark.parametrize(("first_offset", "skipped_count"), [(0, 0), (10**9, 0), (0, 10**9)])
 def test_step_size_does_not_depend_on_unlearned_offsets(stream, first_offset, skipped_count):
     (partition,) = stream.broker.create_topic("payments")
-    partition.start_offset = partition.end_offset = first_offset
-    for _ in range(skipped_count // 10_000):
-        partition.append_values(10_000 * [b'{"key": "old", "fraud": 0}'], OLD_TIMESTAMP)
+    partition.start_offset, partition.end_offset = first_offset, first_offset + skipped_count
     partition.append_values(stream.rows.create_rows(3000))
     gateway = stream.cluster.get_gateway()
     skip_option = {"skip_offsets": f"payments:0:0-{skipped_count - 1}"} if skipped_count else {}

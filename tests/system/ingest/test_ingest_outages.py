@@ -5,7 +5,7 @@ import signal
 import pytest
 from harness.ingest import ROW_TRACKING_MODEL
 from harness.kafka_broker import ScriptedBroker
-from harness.kafka_cluster import NO_LEADER, ScriptedCluster
+from harness.kafka_cluster import NO_LEADER, REQUEST_KEYS, ScriptedCluster
 from harness.kafka_mock import MockCluster
 from harness.processes import wait_until
 
@@ -26,12 +26,13 @@ class OutageRun:
         (self.dead_letters,) = self.broker.create_topic("dead")
         self.broker.leaders["dead", 0] = 2
         stream.options["dead_letter_topic"] = "dead"
+        self.arguments = ["--kafka-option=heartbeat.interval.ms=200"]
         self.ingest = None
 
     def start_ingest(self):
         for partition in self.partitions:
             partition.append_values(self.stream.rows.create_rows(10))
-        self.ingest = self.stream.start_ingest(kafka_option="heartbeat.interval.ms=200")
+        self.ingest = self.stream.start_ingest(*self.arguments)
 
     def wait_until_learned(self, partition_index):
         expected_ranges = [(0, self.partitions[partition_index].end_offset - 1)]
@@ -80,14 +81,22 @@ def test_failed_request_of_one_leader_stops_no_other_partition(run, request_name
     run.check_exit_and_restart()
 
 
+def test_partition_opens_again_beside_a_hung_broker(run):
+    run.start_outage(2, "ListOffsets", "hang")
+    run.broker.nodes[2].faults |= dict.fromkeys(REQUEST_KEYS, "hang")
+    run.wait_for_fault(2, "Fetch")
+    run.broker.nodes[1].close_connections()
+    run.check_progress(0)
+    run.check_exit_and_restart()
+
+
 @pytest.mark.parametrize("fault", FAULTS)
 def test_failed_dead_letter_stops_no_other_partition(run, fault):
+    run.arguments.append("--kafka-option=message.timeout.ms=0")  # librdkafka then never gives up.
     run.start_outage(2, "Produce", fault)
     run.partitions[1].append_values([b"bad", *run.stream.rows.create_rows(10)])
     run.wait_for_fault(2, "Produce")
     run.check_progress(0)
-    # The first write is still waiting for its timeout.
-    assert "cannot write" not in run.ingest.log_file.read_text()
     assert run.stream.fetch_ranges(1) == [(0, 9)]
     run.check_exit_and_restart()
     assert {value for _, value, _ in run.dead_letters.list_records()} == {b"bad"}
