@@ -166,10 +166,15 @@ groups:
 
       - record: neurocut:transactions:3m
         expr: sum by (job, operation) (increase(neurocut_transactions_total[3m]))
+      # The series of an added field covers less of the window than that of the transactions.
       - record: neurocut:present_values:3m
         expr: |
           neurocut:transactions:3m - on (job, operation) group_right
             sum by (job, operation, field) (increase(neurocut_absent_values_total[3m]))
+          unless on (job, operation, field) (
+            (neurocut_absent_values_total
+              unless on (job, operation, field) neurocut_absent_values_total offset 3m)
+            and on (job, operation) neurocut_transactions_total offset 3m)
       - record: neurocut:present_share:6h
         expr: |
           sum_over_time(neurocut:present_values:3m[6h])

@@ -92,6 +92,14 @@ def test_only_a_stopped_feed_and_a_missing_field_fire_alerts(start_cluster, tmp_
     assert [producer["kind"] for producer in producers] == ["file", "file", "feed"]
 
 
+def test_added_field_that_no_client_sends_fires_no_alert(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, gateways=2)
+    traffic = Traffic(cluster)
+    traffic.run_minutes(10)
+    cluster.run_client("fields", "add", "device", "--categorical")
+    traffic.recorder.assert_fired_alerts(tmp_path, [], 0, traffic.run_minutes(10))
+
+
 def test_status_counts_the_whole_cluster_exactly(start_cluster):
     cluster = start_cluster(servers=2, gateways=2)
     first, second = cluster.get_gateway(0), cluster.get_gateway(1)
