@@ -263,11 +263,13 @@ def test_replay_outlasts_transient_read_errors_of_every_log(create_scenario):
     cluster = create_scenario(model_text=PAYMENT_MODEL, **options).cluster
     cluster.start()
     cluster.get_gateway().train_batch(make_batch(0))
+    # Each new coordinator soon takes a checkpoint. If one had the batch, nothing would be replayed.
+    cluster.kill_nodes("server-0")
     names = cluster.list_names("controller")
     paths = [path for name in names for path in cluster.get_data_directory(name).glob("log/log-*")]
     path_options = [f"--trace-path={path}" for path in paths]
     with inject_into_calls(cluster, names, "pread64:error=EIO", *path_options):
-        restart_node(cluster, "server-0")
+        cluster.start_nodes("server-0")
         for name in names:
             wait_for_text(cluster, name, "cannot read a log segment")
     check_training(cluster)
