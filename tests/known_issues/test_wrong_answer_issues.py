@@ -1,0 +1,57 @@
+"""Replies that state a wrong age."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness.workload import PROBE_ROWS, make_batch
+from known_issue import check_promise, known_issue
+
+pytestmark = known_issue
+
+FREEZE_SECONDS = 3
+
+
+def write_clock_offset(path, offset_seconds):
+    path.with_suffix(".new").write_text(f"{offset_seconds:+.3f}\n")
+    path.with_suffix(".new").rename(path)
+
+
+def test_gateway_whose_clock_was_frozen_serves_no_stale_version(
+    configure_cluster, resources, tmp_path
+):
+    """SIGSTOP and libfaketime emulate a paused virtual machine, whose clocks do not advance."""
+    [library_path] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    clock_path, offset_seconds = tmp_path / "clock", 0
+    write_clock_offset(clock_path, offset_seconds)
+    cluster = configure_cluster(replicas=1, gateways=2)
+    cluster.command_prefixes["gateway-0"] = [
+        "env",
+        f"LD_PRELOAD={library_path}",
+        f"FAKETIME_TIMESTAMP_FILE={clock_path}",
+        "FAKETIME_NO_CACHE=1",
+        "FAKETIME_DONT_FAKE_MONOTONIC=0",
+    ]
+    cluster.start()
+    pool = resources.enter_context(ThreadPoolExecutor(16))
+    gateway, body = cluster.get_gateway(0), {"transactions": PROBE_ROWS[:1]}
+    for sequence in range(15):
+        gateway.score_rows(PROBE_ROWS)
+        with contextlib.ExitStack() as freeze:
+            # The paused server keeps the scores in flight until the gateway is frozen.
+            with cluster.pause_nodes("server-0"):
+                requests = [pool.submit(gateway.send_request, "/v1/score", body) for _ in range(4)]
+                time.sleep(0.15)
+                freeze.enter_context(cluster.pause_nodes("gateway-0"))
+                freeze_time = time.monotonic()
+            later_version = cluster.get_gateway(1).train_batch(make_batch(sequence))["version"]
+            time.sleep(FREEZE_SECONDS)
+            offset_seconds -= time.monotonic() - freeze_time
+            write_clock_offset(clock_path, offset_seconds)
+            requests = [request for request in requests if not request.done()]
+        for response in (request.result() for request in requests):
+            check_promise(
+                response.status_code != 200 or response.body["version"] >= later_version,
+                f"{FREEZE_SECONDS} s after version {later_version}, a score got {response.text}",
+            )
