@@ -11,16 +11,19 @@ thread_local BackgroundTask* current_task = nullptr;
 
 }  // namespace
 
+BackgroundTask::~BackgroundTask() {
+  Cancel();
+  if (!thread_.joinable()) return;
+  SetActionRunning(true);
+  thread_.join();
+}
+
 std::optional<Status> BackgroundTask::Run(std::function<Status()> action, Duration blocking_time) {
   if (is_suspended()) return can_resume_() ? ResumeAction() : std::nullopt;
   is_cancelled_ = false;
   blocking_end_time_ = BootClock::now() + blocking_time;
-  thread_ = std::thread([this, action = std::move(action)] {
-    current_task = this;
-    AwaitActionRunning(true);
-    result_ = action();
-    SetActionRunning(false);
-  });
+  action_ = std::move(action);
+  if (!thread_.joinable()) thread_ = std::thread([this] { RunActions(); });
   return ResumeAction();
 }
 
@@ -31,10 +34,20 @@ void BackgroundTask::Cancel() {
   NEUROCUT_CHECK(has_ended);
 }
 
+void BackgroundTask::RunActions() {
+  current_task = this;
+  while (true) {
+    AwaitActionRunning(true);
+    if (action_ == nullptr) return;
+    result_ = action_();
+    SetActionRunning(false);
+  }
+}
+
 std::optional<Status> BackgroundTask::ResumeAction() {
   SetActionRunning(true);
   AwaitActionRunning(false);
-  if (result_) thread_.join();
+  if (result_) action_ = nullptr;
   return std::exchange(result_, std::nullopt);
 }
 
