@@ -11,6 +11,10 @@ StatusOr<std::vector<int64_t>> ListSortedTimes(const RowSpool& spool) {
   times.reserve(spool.row_count());
   std::vector<uint64_t> early_rows;
   for (const EventTime& time : spool.times()) {
+    if (const Status status = time.CheckPrecision(); !status.ok()) {
+      return AddContext(status, fmt::format("{}: column {}", spool.FormatLines({times.size()}),
+                                            api::QuoteExcerpt(spool.time_column())));
+    }
     const int64_t previous_time = times.empty() ? time.first : times.back();
     const bool is_early = time.last < previous_time;
     if (is_early) early_rows.push_back(times.size());

@@ -74,6 +74,14 @@ bool EventTime::IsInFuture(int64_t now) const {
   return first > now + kMaxClockSkewSeconds + (has_time_zone ? 0 : kMaxUtcOffsetSeconds);
 }
 
+Status EventTime::CheckPrecision() const {
+  constexpr int64_t kSecondsPerDay = 86'400;
+  if (last - first < kSecondsPerDay) return OkStatus();
+  return absl::InvalidArgumentError(
+      "the Unix time has so few digits that it may be rounded by half a day or more; write it "
+      "with all its digits, or pass --exact-times if only zeros are omitted");
+}
+
 StatusOr<EventTime> ParseEventTime(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
   text = text.substr(0, text.find_last_not_of(" \t") + 1);
@@ -81,6 +89,12 @@ StatusOr<EventTime> ParseEventTime(std::string_view text) {
   double ticks = 0;
   if (std::from_chars(text.begin(), text.end(), ticks).ptr != text.end()) return ParseIsoTime(text);
   return ConvertUnixTime(text, ticks);
+}
+
+std::string_view ExpandEventTime(std::string_view text, bool has_exact_times, bool is_json_number,
+                                 std::string& buffer) {
+  if (has_exact_times) return model::ExpandExactTime(text, buffer);
+  return is_json_number ? model::ExpandJsonTime(text, buffer) : text;
 }
 
 StatusOr<EventTime> ParsePastEventTime(std::string_view text, int64_t now) {

@@ -14,6 +14,9 @@ namespace neurocut::tools {
 struct EventTime {
   // Allows for clock skew, and for any time zone if it has none.
   bool IsInFuture(int64_t now) const;
+  // Fails for a rounded Unix time that is less precise than a date. A label delay counts from
+  // `last`, so it would stop the learning of all later rows for days.
+  Status CheckPrecision() const;
 
   int64_t first = 0;
   int64_t last = 0;
@@ -22,6 +25,11 @@ struct EventTime {
 
 // Accepts the texts that model::ParseTimeOfWeek does.
 StatusOr<EventTime> ParseEventTime(std::string_view text);
+
+// Returns `text` with all its digits if it is known to omit only zeros: by `has_exact_times`, or by
+// its notation if `is_json_number`. The result may refer to `text` or `buffer`.
+std::string_view ExpandEventTime(std::string_view text, bool has_exact_times, bool is_json_number,
+                                 std::string& buffer);
 
 // Also fails for a time after `now`, which would keep later files from being provably new.
 StatusOr<EventTime> ParsePastEventTime(std::string_view text, int64_t now);

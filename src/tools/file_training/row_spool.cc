@@ -122,10 +122,16 @@ Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
     if (!has_row) break;
     std::optional<EventTime> time;
     if (!time_column_.empty()) {
-      const StatusOr<EventTime> parsed = ParsePastEventTime(get_cell(cells.ids.back()), now_);
+      const std::string text = get_cell(cells.ids.back());
+      std::string buffer;
+      const std::string_view exact_text =
+          ExpandEventTime(text, reader.options().has_exact_times, cells.has_json_time, buffer);
+      const StatusOr<EventTime> parsed = ParsePastEventTime(exact_text, now_);
       if (!parsed.ok()) return add_location(parsed.status(), time_column_);
       time = times_.emplace_back(*parsed);
       file.max_time = std::max(file.max_time, time->first);
+      // A row's stored hash must not depend on --exact-times, which a later run may add.
+      if (exact_text != text) time = ParseEventTime(text).value_or(*time);
     }
     if (!id_column_.empty()) {
       const StatusOr<RowIdentity> identity =

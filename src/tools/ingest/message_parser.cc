@@ -215,7 +215,10 @@ StatusOr<EventTime> MessageParser::ReadTime(const JsonRowParser& parser, int64_t
   if (!options_.time_field.empty()) {
     ASSIGN_OR_RETURN(const std::string_view text, FindCell(parser, options_.time_field));
     if (text.empty()) return MakeMissingKeyError("time", options_.time_field);
-    ASSIGN_OR_RETURN(time, ParseEventTime(text));
+    std::string buffer;
+    ASSIGN_OR_RETURN(time, ParseEventTime(ExpandEventTime(text, options_.table.has_exact_times,
+                                                          /*is_json_number=*/true, buffer)));
+    if (options_.has_label_join()) RETURN_IF_ERROR(time.CheckPrecision());
   } else if (timestamp_ms <= 0) {
     return Status(kInvalid, "the message has no Kafka timestamp; give --time-field");
   }

@@ -48,12 +48,16 @@ Status JsonRowParser::ReadMember(api::JsonMember& member, TableRow& row) {
   if (columns_.options().has_array_values && use.slot && columns_.IsNumeric(*use.slot)) {
     return ReadNumberArray(member.value(), key, row.values[*use.slot]);
   }
-  const bool is_unquoted_time = use.slot && columns_.IsTimestamp(*use.slot) &&
-                                !api::GetToken(member.value()).starts_with('"');
+  const bool is_unquoted = !api::GetToken(member.value()).starts_with('"');
   RETURN_IF_ERROR(ReadCellText(member.value(), key, text));
-  if (use.id_index) row.ids[*use.id_index] = text;
+  if (use.id_index) {
+    row.ids[*use.id_index] = text;
+    const TableOptions& options = columns_.options();
+    if (options.id_columns[*use.id_index] == options.time_column) row.has_json_time = is_unquoted;
+  }
   std::string buffer;
-  if (is_unquoted_time) text = model::ExpandJsonTime(text, buffer);
+  if (is_unquoted && use.slot && columns_.IsTimestamp(*use.slot))
+    text = model::ExpandJsonTime(text, buffer);
   return use.slot ? columns_.SetCell(*use.slot, text, row) : OkStatus();
 }
 

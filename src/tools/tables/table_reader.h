@@ -73,6 +73,7 @@ struct TableRow {
   bool may_be_truncated = false;
   std::string_view compressor_name;  // With may_be_truncated: LineReader::GetCompressorName.
   std::vector<std::string> ids;      // The unconverted text of each of TableOptions::id_columns.
+  bool has_json_time = false;  // The cell of TableOptions::time_column is an unquoted JSON value.
   // The name and text of each scalar cell whose column is no field, label or weight.
   // Valid until the reader's next row.
   std::vector<std::pair<std::string_view, std::string_view>> other_cells;

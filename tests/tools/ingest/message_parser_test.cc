@@ -43,6 +43,25 @@ TEST(MessageParserTest, DateKeepsAWindowOpenForItsWholeDay) {
   EXPECT_EQ(transaction->id, label->id);
 }
 
+TEST(MessageParserTest, TimeWithAnExponentIsExactOrRefusedIfItWouldBlockItsPartition) {
+  for (const bool has_exact_times : {false, true}) {
+    IngestOptions options = kJoinOptions;
+    options.table.has_exact_times = has_exact_times;
+    MessageParser parser(options, kFeatures);
+    for (const std::string_view time : {"1.7E9", "1.7e+18", "1.7e+09"}) {
+      const std::string value =
+          fmt::format(R"({{"id":1,"customer":"c","time":{},"fraud":1}})", time);
+      const auto transaction = parser.ParseTransaction(value, 0, kNow);
+      if (time == "1.7e+09" && !has_exact_times) {
+        EXPECT_TRUE(GetMessage(transaction.status()).contains("--exact-times"));
+        continue;
+      }
+      EXPECT_EQ(transaction.value().time, 1'700'000'000) << time;
+      EXPECT_EQ(parser.ParseLabelEvent(value, 0, kNow).value().time.first, 1'700'000'000) << time;
+    }
+  }
+}
+
 TEST(MessageParserTest, IdMayBeAFieldButMustBeUnambiguous) {
   IngestOptions options = kJoinOptions;
   options.id_field = "customer";
