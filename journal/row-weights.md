@@ -44,3 +44,16 @@ was a literal 1, which a search for the named limits had missed. The reference h
 
 `train` first forgot the weight column between runs, although it remembers the id and time columns. A second file without the option raised the mean score
 from 0.0152 to 0.0252, and could not be trained again. The cluster now remembers that column too.
+
+## Bias or noise
+
+One version's mean score was up to 21% off, which might have been a bias. So eight versions of each run, from row 510,000 to 650,000 of the handbook, each scored the next 20,000 rows.
+The figures are the mean score over those rows' fraud rate.
+
+| Trained on | Mean | Standard deviation between versions | Range |
+|---|---|---|---|
+| All rows | 1.00 | 0.08 | 0.87 to 1.08 |
+| A tenth of the negatives at weight 10, six samples | 1.03, with 0.98 to 1.11 for single samples | 0.08 to 0.14 | 0.80 to 1.36 |
+
+About 0.075 of each deviation is chance in the 175 scored frauds. The error changes its sign from one version to the next, and the mean is within two standard errors of 1. So it is noise:
+each kept negative moves the parameters ten times as far. The code is unchanged, and the documentation states the deviation.
