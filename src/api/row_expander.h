@@ -36,6 +36,10 @@ class RowExpander {
     size_t input_offset = 0;
   };
 
+  // `variant` lacks the inputs of the field. `was_absent` is true if its row lacks them too.
+  Status AddVariant(model::PartialRow variant, uint32_t field_index, bool was_absent,
+                    const model::RowBatch& earlier_rows);
+
   const model::FeatureEncoder& encoder_;
   ParseBudget* const budget_;
   std::vector<FieldStart> field_starts_;  // Of the present row.

@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "model/quantile_scale.h"
+#include "model/rows.h"
 #include "model/settings_checks.h"
 #include "model/toml_string.h"
 
@@ -21,6 +22,8 @@ constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 constexpr double kMaxFieldWeight = 16;
 constexpr size_t kMaxCrossCount = 4096;
 constexpr size_t kMaxFieldsPerCross = 4;
+constexpr uint32_t kMaxHashCount = 8;
+static_assert(kMaxFieldCount * kMaxHashCount + kMaxCrossCount <= kMaxInputsPerRow);
 // The shortest decimal text of the largest float32 is slightly above it.
 constexpr double kMaxFloat = 3.4028235e38;
 
@@ -55,7 +58,35 @@ FieldEncoding ReadFieldEncoding(TomlReader& reader, const std::string& table,
   }
   encoding.absent_weight =
       reader.ReadNumber(table + ".absent_weight", 0, kMaxFieldWeight).value_or(0);
+  encoding.hash_count = reader.ReadInteger(table + ".hashes", 1, kMaxHashCount).value_or(1);
+  if (const std::optional<std::string> text = reader.ReadString(table + ".time_zone")) {
+    encoding.time_zone = ParseTimeZone(*text);
+    if (!encoding.time_zone) {
+      reader.RejectValue(table + ".time_zone",
+                         R"(a time zone such as "UTC", "+09:00" or "+01:00 EU")");
+    }
+  }
+  encoding.has_local_offsets = reader.ReadBoolean(table + ".local_offsets").value_or(false);
+  encoding.hour_weight = reader.ReadNumber(table + ".hour_weight", 0, kMaxFieldWeight);
   return encoding;
+}
+
+bool IsTimestampField(const FeatureSettings& features, const std::string& name) {
+  const auto timestamps = std::span(features.categorical).last(features.timestamp_count);
+  return std::ranges::find(timestamps, name) != timestamps.end();
+}
+
+Status ValidateTextKeys(const FieldEncoding& encoding, bool is_numeric, bool is_timestamp) {
+  if (encoding.hash_count > 1 && (is_numeric || is_timestamp)) {
+    return MakeError(kInvalid, "it is not categorical; remove its key hashes");
+  }
+  if ((encoding.time_zone || encoding.hour_weight) && !is_timestamp) {
+    return MakeError(kInvalid, "it is not a timestamp; remove time_zone and hour_weight");
+  }
+  if (encoding.has_local_offsets && !encoding.time_zone) {
+    return MakeError(kInvalid, "local_offsets requires a time_zone");
+  }
+  return OkStatus();
 }
 
 Status ValidateQuantiles(const std::vector<float>& quantiles, bool is_numeric) {
@@ -70,9 +101,7 @@ Status ValidateQuantiles(const std::vector<float>& quantiles, bool is_numeric) {
 
 Status ValidateCommonValue(const FeatureSettings& features, const FieldEncoding& encoding) {
   if (!encoding.common) return OkStatus();
-  const auto timestamps = std::span(features.categorical).last(features.timestamp_count);
-  if (!encoding.quantiles.empty() ||
-      std::ranges::find(timestamps, encoding.field) != timestamps.end()) {
+  if (!encoding.quantiles.empty() || IsTimestampField(features, encoding.field)) {
     return MakeError(kInvalid,
                      "a timestamp or a field with quantiles has no common value; remove it");
   }
@@ -95,6 +124,18 @@ std::string FormatCommonValue(const std::optional<CommonValue>& common) {
       ", common = {{value = {}, weight = {}}}",
       text != nullptr ? QuoteTomlString(*text) : FormatTomlFloat(std::get<float>(common->value)),
       FormatTomlFloat(common->weight));
+}
+
+// Returns each key with a leading comma. It omits defaults, and is a part of the fingerprint.
+std::string FormatTextKeys(const FieldEncoding& encoding) {
+  std::string text;
+  if (encoding.hash_count > 1) text += fmt::format(", hashes = {}", encoding.hash_count);
+  if (encoding.hour_weight) text += ", hour_weight = " + FormatTomlFloat(*encoding.hour_weight);
+  if (encoding.time_zone) {
+    text += ", time_zone = " + QuoteTomlString(FormatTimeZone(*encoding.time_zone));
+  }
+  if (encoding.has_local_offsets) text += ", local_offsets = true";
+  return text;
 }
 
 }  // namespace
@@ -165,6 +206,9 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
     RETURN_IF_ERROR(
         AddContext(ValidateQuantiles(encoding.quantiles, is_numeric_by_name[name]), context));
     RETURN_IF_ERROR(AddContext(ValidateCommonValue(features, encoding), context));
+    RETURN_IF_ERROR(AddContext(
+        ValidateTextKeys(encoding, is_numeric_by_name[name], IsTimestampField(features, name)),
+        context));
   }
   used_names.clear();
   for (const std::string& name : features.added) RETURN_IF_ERROR(use_name("features.added", name));
@@ -217,14 +261,17 @@ std::string FormatEncodingKeys(const FeatureSettings& features) {
   text += FormatTomlNameList("added", features.added);
   if (!features.encodings.empty()) {
     text += "encodings = [\n";
-    for (const auto& [name, weight, quantiles, common, absent_weight] : features.encodings) {
+    for (const FieldEncoding& encoding : features.encodings) {
       text += fmt::format(
-          "  {{field = {}, weight = {}{}{}{}}},\n", QuoteTomlString(name), FormatTomlFloat(weight),
-          absent_weight == 0 ? "" : ", absent_weight = " + FormatTomlFloat(absent_weight),
-          FormatCommonValue(common),
-          quantiles.empty()
+          "  {{field = {}, weight = {}{}{}{}{}}},\n", QuoteTomlString(encoding.field),
+          FormatTomlFloat(encoding.weight), FormatTextKeys(encoding),
+          encoding.absent_weight == 0
               ? ""
-              : ", quantiles = " + FormatTomlArray(quantiles, FormatTomlFloat, SIZE_MAX));
+              : ", absent_weight = " + FormatTomlFloat(encoding.absent_weight),
+          FormatCommonValue(encoding.common),
+          encoding.quantiles.empty()
+              ? ""
+              : ", quantiles = " + FormatTomlArray(encoding.quantiles, FormatTomlFloat, SIZE_MAX));
     }
     text += "]\n";
   }
@@ -272,13 +319,15 @@ void AppendEncodingFingerprint(const FeatureSettings& features, std::string& byt
   if (std::ranges::max(counts) == 0) return;
   bytes += "encodings";
   AppendValue(bytes, counts);
-  for (const auto& [name, weight, quantiles, common, absent_weight] : features.encodings) {
-    AppendValue(bytes, HashBytes(ViewBytes(quantiles), HashBytes(name)));
-    AppendValue(bytes, weight);
-    if (absent_weight != 0) {
+  for (const FieldEncoding& encoding : features.encodings) {
+    AppendValue(bytes, HashBytes(ViewBytes(encoding.quantiles), HashBytes(encoding.field)));
+    AppendValue(bytes, encoding.weight);
+    bytes += FormatTextKeys(encoding);
+    if (encoding.absent_weight != 0) {
       bytes += "absent_weight";
-      AppendValue(bytes, absent_weight);
+      AppendValue(bytes, encoding.absent_weight);
     }
+    const std::optional<CommonValue>& common = encoding.common;
     if (!common) continue;
     const std::string* const text = std::get_if<std::string>(&common->value);
     bytes += "common";

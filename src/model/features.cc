@@ -88,9 +88,14 @@ FeatureEncoder::FeatureEncoder(const FeatureSettings& features, uint32_t input_c
   add_fields(features.categorical, false);
   for (Field& field : std::span(fields_).last(features.timestamp_count)) field.is_timestamp = true;
   add_fields(features.numeric, true);
-  for (const auto& [name, weight, quantiles, common, absent_weight] : features.encodings) {
+  for (const auto& [name, weight, quantiles, common, absent_weight, hash_count, time_zone,
+                    has_local_offsets, hour_weight] : features.encodings) {
     Field& field = fields_[field_indices_.at(name)];
     field.weight = weight;
+    field.hash_count = hash_count;
+    field.time_zone = time_zone;
+    field.has_local_offsets = has_local_offsets;
+    field.hour_weight = hour_weight.value_or(weight);
     if (!quantiles.empty()) field.scale.emplace(quantiles);
     if (absent_weight != 0) {
       absent_inputs_.emplace_back(field.index, HashPart(field, Part::kAbsent, 0), absent_weight);
@@ -128,7 +133,11 @@ inline void FeatureEncoder::SetCrossKey(const Field& field, uint64_t hash, Parti
 void FeatureEncoder::AddCanonicalCategory(const Field& field, std::string_view text,
                                           PartialRow& row) const {
   const uint64_t hash = HashBytes(text, field.seed);
-  AddConnectedInput(hash, GetWeight(field, hash), row);
+  const double value = static_cast<double>(GetWeight(field, hash)) / field.hash_count;
+  AddConnectedInput(hash, value, row);
+  for (uint32_t index = 1; index < field.hash_count; ++index) {
+    AddConnectedInput(MixBits(hash + index), value, row);
+  }
   SetCrossKey(field, hash, row);
 }
 
@@ -141,12 +150,13 @@ Status FeatureEncoder::ParseAndAddText(const Field& field, std::string_view text
     AddCanonicalCategory(field, text, row);
     return OkStatus();
   }
-  ASSIGN_OR_RETURN(const TimeOfWeek time, ParseTimeOfWeek(text));
+  ASSIGN_OR_RETURN(const WrittenTime written_time, ParseWrittenTime(text));
+  const TimeOfWeek time = written_time.ComputeTimeOfWeek(field.time_zone, field.has_local_offsets);
   uint64_t hash = HashPart(field, Part::kWeekday, time.weekday);
   AddConnectedInput(hash, field.weight, row);
   if (time.hour) {
     hash = HashPart(field, Part::kHour, *time.hour);
-    AddConnectedInput(hash, field.weight, row);
+    AddConnectedInput(hash, field.hour_weight, row);
   }
   SetCrossKey(field, hash, row);
   return OkStatus();
@@ -176,9 +186,18 @@ void FeatureEncoder::AddNumber(const Field& field, double value, PartialRow& row
   SetCrossKey(field, hash_part(Part::kCrossKey, position / kPositionsPerCrossKey), row);
 }
 
-void FeatureEncoder::FinishRow(PartialRow& row, RowBatch& rows) const {
+std::vector<uint32_t> FeatureEncoder::ListAbsentInputFields(const PartialRow& row) const {
+  std::vector<uint32_t> field_indices;
+  for (const AbsentInput& input : absent_inputs_) {
+    if (!row.HasField(input.field_index)) field_indices.push_back(input.field_index);
+  }
+  return field_indices;
+}
+
+void FeatureEncoder::FinishRow(PartialRow& row, RowBatch& rows,
+                               std::optional<uint32_t> omitted_field_index) const {
   for (const auto& [field_index, hash, weight] : absent_inputs_) {
-    if (row.cross_keys_.empty() || row.cross_keys_[field_index] == 0) {
+    if (!row.HasField(field_index) && field_index != omitted_field_index) {
       AddConnectedInput(hash, weight, row);
     }
   }

@@ -35,6 +35,11 @@ struct Field {
   bool is_canonical = false;  // See FeatureSettings::IsCanonical.
   bool is_verbatim = false;
   CategoryRules category_rules;
+  // See FieldEncoding.
+  uint32_t hash_count = 1;
+  std::optional<TimeZone> time_zone;
+  bool has_local_offsets = false;
+  float hour_weight = 1;
 };
 
 // Returns the form in which a category or timestamp is encoded. It is empty for a missing value,
@@ -55,6 +60,11 @@ class PartialRow {
 
  private:
   friend class FeatureEncoder;
+
+  // Valid only for an encoder with crosses or absent inputs.
+  bool HasField(uint32_t field_index) const {
+    return !cross_keys_.empty() && cross_keys_[field_index] != 0;
+  }
 
   std::vector<Input> inputs_;
   std::vector<uint64_t> cross_keys_;  // Empty, or one for each field. 0 stands for an absent one.
@@ -82,9 +92,14 @@ class FeatureEncoder {
   // `value` must be finite.
   void AddNumber(const Field& field, double value, PartialRow& row) const;
   // Adds the inputs of crosses and absent fields, appends the row to `rows` and clears it.
-  void FinishRow(PartialRow& row, RowBatch& rows) const;
+  // The field `omitted_field_index` gets no input for its absence.
+  void FinishRow(PartialRow& row, RowBatch& rows,
+                 std::optional<uint32_t> omitted_field_index = std::nullopt) const;
+  // Returns the indices of the fields for whose absence FinishRow adds an input to `row`.
+  std::vector<uint32_t> ListAbsentInputFields(const PartialRow& row) const;
 
   // `text` is hashed as it is. It must be canonical, like an integer, and must not be empty.
+  // Returns the first of the category's inputs.
   NeuronId EncodeCategorical(const Field& field, std::string_view text) const;
   // For a field without quantiles. `value` must be finite.
   NeuronId EncodeNumeric(const Field& field, double value) const;

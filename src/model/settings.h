@@ -12,6 +12,7 @@
 #include "model/arithmetic.h"
 #include "model/defaults_version.h"
 #include "model/guard_settings.h"
+#include "model/time_zone.h"
 
 namespace neurocut::model {
 
@@ -27,6 +28,10 @@ struct FieldEncoding {
   std::vector<float> quantiles;       // Empty, or see model/quantile_scale.h.
   std::optional<CommonValue> common;  // Not for a timestamp, nor with quantiles.
   float absent_weight = 0;            // The value of the input for an absent field. 0 sets none.
+  uint32_t hash_count = 1;  // The number of inputs among which a category's weight is split.
+  std::optional<TimeZone> time_zone;  // Without one, a timestamp is read as it is written.
+  bool has_local_offsets = false;     // A time with a numeric offset is not converted to time_zone.
+  std::optional<float> hour_weight;   // Replaces `weight` for a timestamp's hour.
 };
 
 struct FieldCross {

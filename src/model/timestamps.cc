@@ -15,10 +15,6 @@ namespace {
 constexpr double kMinUnixSeconds = 5e8;
 constexpr double kMaxUnixSeconds = 5e9;
 
-uint32_t ComputeWeekday(std::chrono::sys_days day) {
-  return std::chrono::weekday(day).iso_encoding() - 1;
-}
-
 // A 0 in `pattern` matches any digit, and a T also matches a space.
 bool StartsWithPattern(std::string_view text, std::string_view pattern) {
   return std::ranges::equal(text.substr(0, pattern.size()), pattern, [](char byte, char expected) {
@@ -27,12 +23,13 @@ bool StartsWithPattern(std::string_view text, std::string_view pattern) {
   });
 }
 
-std::optional<TimeOfWeek> ParseIsoTime(std::string_view text) {
+std::optional<WrittenTime> ParseIsoTime(std::string_view text) {
   constexpr std::string_view kDatePattern = "0000-00-00";
   constexpr std::string_view kTimePattern = "0000-00-00T00:00";
   const bool has_time = text.size() > kDatePattern.size();
   if (!StartsWithPattern(text, has_time ? kTimePattern : kDatePattern)) return std::nullopt;
-  if (text.ends_with(" UTC")) text.remove_suffix(4);
+  const bool has_utc_suffix = text.ends_with(" UTC");
+  if (has_utc_suffix) text.remove_suffix(4);
   // Seconds and an offset may follow, but not a suffix such as PM, which would change the hour.
   if (text.find_first_not_of("0123456789:.,+- Z", kTimePattern.size()) != std::string_view::npos) {
     return std::nullopt;
@@ -45,9 +42,17 @@ std::optional<TimeOfWeek> ParseIsoTime(std::string_view text) {
   const std::chrono::year_month_day date(std::chrono::year(static_cast<int>(read_digits(0, 4))),
                                          std::chrono::month(read_digits(5, 2)),
                                          std::chrono::day(read_digits(8, 2)));
-  const std::optional hour = has_time ? std::optional(read_digits(11, 2)) : std::nullopt;
-  if (!date.ok() || hour > 23U || (has_time && read_digits(14, 2) > 59)) return std::nullopt;
-  return TimeOfWeek{ComputeWeekday(date), hour};
+  if (!date.ok()) return std::nullopt;
+  WrittenTime time{.clock_time = std::chrono::sys_days(date), .has_hour = has_time};
+  if (!has_time) return time;
+  const uint32_t hour = read_digits(11, 2);
+  const uint32_t minute = read_digits(14, 2);
+  if (hour > 23 || minute > 59) return std::nullopt;
+  time.clock_time += std::chrono::minutes(60 * hour + minute);
+  const size_t sign_offset = std::min(text.find_first_of("+-", kTimePattern.size()), text.size());
+  time.is_utc = has_utc_suffix || text.ends_with('Z');
+  if (!time.is_utc) time.offset = ParseUtcOffset(text.substr(sign_offset));
+  return time;
 }
 
 std::optional<double> ParseUnixSeconds(std::string_view text) {
@@ -60,11 +65,10 @@ std::optional<double> ParseUnixSeconds(std::string_view text) {
   return std::nullopt;
 }
 
-std::optional<TimeOfWeek> ParseUnixTime(std::string_view text) {
+std::optional<WrittenTime> ParseUnixTime(std::string_view text) {
   return ParseUnixSeconds(text).transform([](double seconds) {
-    const auto hours = static_cast<uint32_t>(seconds / 3600);
-    return TimeOfWeek{ComputeWeekday(std::chrono::sys_days(std::chrono::days(hours / 24))),
-                      hours % 24};
+    const std::chrono::seconds duration(static_cast<int64_t>(seconds));
+    return WrittenTime{.clock_time = std::chrono::sys_seconds(duration), .is_utc = true};
   });
 }
 
@@ -79,7 +83,28 @@ bool OmitsSeconds(std::string_view text) {
   return std::ranges::count_if(significand, absl::ascii_isdigit) < (*seconds < 1e9 ? 9 : 10);
 }
 
+// A file from one season does not show daylight saving, so a zone without a rule may have it.
+bool MayBeSeasonalOffset(const TimeZone& zone, std::chrono::minutes offset) {
+  // Many libraries write UTC as +00:00.
+  return zone.standard_offset && zone.daylight_saving == DaylightSaving::kNone &&
+         offset.count() != 0 &&
+         std::chrono::abs(offset - *zone.standard_offset) == kDaylightSavingShift;
+}
+
 }  // namespace
+
+TimeOfWeek WrittenTime::ComputeTimeOfWeek(const std::optional<TimeZone>& zone,
+                                          bool has_local_offsets) const {
+  std::chrono::sys_seconds time = clock_time;
+  if (zone && (is_utc || (offset && !has_local_offsets && !MayBeSeasonalOffset(*zone, *offset)))) {
+    time -= offset.value_or(std::chrono::minutes(0));
+    time += zone->ComputeOffset(time);
+  }
+  const auto day = std::chrono::floor<std::chrono::days>(time);
+  const auto hour = static_cast<uint32_t>((time - day) / std::chrono::hours(1));
+  return {std::chrono::weekday(day).iso_encoding() - 1,
+          has_hour ? std::optional(hour) : std::nullopt};
+}
 
 StatusOr<std::string_view> CanonicalizeTimestamp(std::string_view text, std::string& buffer) {
   StatusOr<std::string_view> canonical = CanonicalizeCategory(text, buffer);
@@ -111,12 +136,17 @@ std::string_view ExpandJsonTime(std::string_view number, std::string& buffer) {
   return !number.contains('+') || ticks >= 1e15 ? ExpandExactTime(number, buffer) : number;
 }
 
-StatusOr<TimeOfWeek> ParseTimeOfWeek(std::string_view text) {
-  if (const std::optional<TimeOfWeek> time = ParseIsoTime(text)) return *time;
-  if (const std::optional<TimeOfWeek> time = ParseUnixTime(text)) return *time;
+StatusOr<WrittenTime> ParseWrittenTime(std::string_view text) {
+  if (const std::optional<WrittenTime> time = ParseIsoTime(text)) return *time;
+  if (const std::optional<WrittenTime> time = ParseUnixTime(text)) return *time;
   return MakeError(StatusCode::kInvalidArgument,
                    "a timestamp must be a date such as 2024-03-31, a time such as "
                    "2024-03-31T10:15:00, or a Unix time from 1985 to 2128");
+}
+
+StatusOr<TimeOfWeek> ParseTimeOfWeek(std::string_view text) {
+  ASSIGN_OR_RETURN(const WrittenTime time, ParseWrittenTime(text));
+  return time.ComputeTimeOfWeek();
 }
 
 }  // namespace neurocut::model

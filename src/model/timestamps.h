@@ -1,12 +1,14 @@
 // The parts of a timestamp that a model learns from.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/status.h"
+#include "model/time_zone.h"
 
 namespace neurocut::model {
 
@@ -15,6 +17,18 @@ struct TimeOfWeek {
   std::optional<uint32_t> hour;  // Absent for a date without a time.
 
   bool operator==(const TimeOfWeek&) const = default;
+};
+
+// A timestamp as its text gives it. One that is neither in UTC nor has an offset is a local time.
+struct WrittenTime {
+  // Converts it to `zone`, if there is one. FieldEncoding describes the arguments.
+  TimeOfWeek ComputeTimeOfWeek(const std::optional<TimeZone>& zone = std::nullopt,
+                               bool has_local_offsets = false) const;
+
+  std::chrono::sys_seconds clock_time;  // The date, hour and minute, as if they were in UTC.
+  bool has_hour = true;
+  bool is_utc = false;  // A Unix time, or one that ends in Z or UTC.
+  std::optional<std::chrono::minutes> offset;
 };
 
 // Like CanonicalizeCategory, but a Unix time in float notation becomes an integer.
@@ -32,9 +46,11 @@ std::string_view ExpandExactTime(std::string_view text, std::string& buffer);
 // the shortest digits that preserve a float64. Any other is returned unchanged.
 std::string_view ExpandJsonTime(std::string_view number, std::string& buffer);
 
-// Accepts an ISO 8601 date or date-time, which is read as written, whatever its UTC offset. Also
-// accepts a Unix time from 1985 to 2128 in seconds, milliseconds, microseconds or nanoseconds,
-// which is read in UTC. Fails with kInvalidArgument for any other text.
+// Accepts an ISO 8601 date or date-time, and a Unix time from 1985 to 2128 in seconds,
+// milliseconds, microseconds or nanoseconds. Fails with kInvalidArgument for any other text.
+StatusOr<WrittenTime> ParseWrittenTime(std::string_view text);
+
+// Like ParseWrittenTime. An ISO time is read as written, and a Unix time in UTC.
 StatusOr<TimeOfWeek> ParseTimeOfWeek(std::string_view text);
 
 }  // namespace neurocut::model

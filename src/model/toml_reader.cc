@@ -210,6 +210,10 @@ std::optional<std::vector<double>> TomlReader::ReadRepeatedNumber(std::string_vi
   return value ? std::optional(std::vector(count, *value)) : std::nullopt;
 }
 
+void TomlReader::RejectValue(std::string_view path, std::string_view expected) {
+  document_->RejectType(*document_->FindNode(path), path, expected);
+}
+
 std::optional<std::string> TomlReader::ReadString(std::string_view path) {
   return document_->ReadExact<std::string>(path, "a string");
 }

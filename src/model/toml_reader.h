@@ -25,6 +25,8 @@ class TomlReader {
   bool HasKey(std::string_view path);
   // Makes Finish fail if the key is absent.
   void RequireKey(std::string_view path);
+  // Makes Finish fail with "`path` must be `expected`". The key must be present.
+  void RejectValue(std::string_view path, std::string_view expected);
   // Returns the size of an array of tables, and 0 for an absent key or an invalid value.
   size_t CountTables(std::string_view path);
 

@@ -157,10 +157,19 @@ TEST(FeatureSettingsTest, OnlyAnAbsentFieldGetsItsAbsentWeightAlsoAfterAnExport)
 TEST(FeatureSettingsTest, EachKeyChangesTheFingerprint) {
   std::set<uint64_t> fingerprints;
   for (const std::string& keys : std::vector<std::string>{
-           "", "timestamps = ['time']", "linear_inputs = 5",
+           "",
+           "timestamps = ['time']",
+           "linear_inputs = 5",
            "encodings = [{field = 'shop', weight = 1.1}]",
            "encodings = [{field = 'shop', weight = 1.1, absent_weight = 1}]",
-           "encodings = [{field = 'shop', weight = 1.2}]", "encodings = [{field = 'amount'}]",
+           "encodings = [{field = 'shop', weight = 1.1, hashes = 2}]",
+           "timestamps = ['time']\nencodings = [{field = 'time'}]",
+           "timestamps = ['time']\nencodings = [{field = 'time', hour_weight = 2}]",
+           "timestamps = ['time']\nencodings = [{field = 'time', time_zone = 'UTC'}]",
+           "timestamps = ['time']\nencodings = [{field = 'time', time_zone = '+01:00'}]",
+           "timestamps=['time']\nencodings=[{field='time', time_zone='UTC', local_offsets=true}]",
+           "encodings = [{field = 'shop', weight = 1.2}]",
+           "encodings = [{field = 'amount'}]",
            "encodings = [{field = 'shop', common = {value = 'a'}}]",
            "encodings = [{field = 'shop', common = {value = 'b'}}]",
            "encodings = [{field = 'shop', common = {value = 'b', weight = 0.1}}]",
@@ -169,7 +178,8 @@ TEST(FeatureSettingsTest, EachKeyChangesTheFingerprint) {
            "encodings = [{field = 'amount', " + FormatQuantiles() + "}]",
            "crosses = [{fields = ['shop', 'amount']}]",
            "crosses = [{fields = ['shop', 'amount'], weight = 2}]",
-           "[training]\nbase_rate_bias = false", "[training]\ndense_adagrad = false",
+           "[training]\nbase_rate_bias = false",
+           "[training]\ndense_adagrad = false",
            "[training]\nsquare_sum_decay = 0.5"}) {
     EXPECT_TRUE(fingerprints.insert(ParseModel(keys).value()->GetFingerprint()).second) << keys;
   }
@@ -191,6 +201,11 @@ TEST(FeatureSettingsTest, ErrorsNameTheEntry) {
            {"encodings = [{weight = 1}]", "features.encodings[0].field is missing"},
            {"encodings = [{field = 'city'}]", "\"city\", which is no field"},
            {"encodings = [{field = 'shop'}, {field = 'shop'}]", "\"shop\" twice"},
+           {"encodings = [{field = 'shop', hashes = 9}]", "hashes is 9"},
+           {"encodings = [{field = 'amount', hashes = 2}]", "not categorical"},
+           {"encodings = [{field = 'shop', hour_weight = 2}]", "not a timestamp"},
+           {"encodings = [{field = 'shop', time_zone = 'CET'}]", "time_zone must be a time zone"},
+           {"encodings = [{field = 'shop', local_offsets = true}]", "requires a time_zone"},
            {"encodings = [{field = 'shop', weight = 17}]", "weight is 17"},
            {"encodings = [{field = 'shop', " + FormatQuantiles() + "}]", "not numeric"},
            {"encodings = [{field = 'amount', quantiles = [1, 2]}]", "29 numbers"},

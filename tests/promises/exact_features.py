@@ -5,7 +5,7 @@ import itertools
 import json
 import re
 import struct
-from datetime import datetime
+from datetime import UTC, datetime, timedelta, timezone
 
 from exact_arithmetic import (
     UINT64_MASK,
@@ -40,6 +40,41 @@ def find_position(quantiles, value):
     lower_position = find_position(quantiles, lower)[0]
     width = find_position(quantiles, upper)[0] - lower_position
     return lower_position + (value - lower) / (upper - lower) * width, 0
+
+
+def compute_zone_offset(time, standard_offset, rule):
+    """`time` is in UTC. `rule` is EU, US, AU or empty."""
+
+    def has_passed(month, first_day, hour, offset):
+        """Whether `time` is after that hour of the first Sunday from `first_day` on."""
+        day = datetime(time.year, month, first_day, hour, tzinfo=timezone(offset))
+        return time >= day + timedelta(days=6 - day.weekday())
+
+    is_summer = {
+        "": False,
+        "EU": has_passed(3, 25, 1, timedelta()) and not has_passed(10, 25, 1, timedelta()),
+        "US": has_passed(3, 8, 2, standard_offset) and not has_passed(11, 1, 1, standard_offset),
+        "AU": has_passed(10, 1, 2, standard_offset) or not has_passed(4, 1, 2, standard_offset),
+    }[rule]
+    return standard_offset + timedelta(hours=is_summer)
+
+
+def convert_time(time, is_utc, encoding):
+    if "time_zone" not in encoding or time.tzinfo is None:
+        return time
+    name, _, rule = encoding["time_zone"].partition(" ")
+    standard_offset = timedelta() if name == "UTC" else datetime.strptime(name, "%z").utcoffset()
+    offset = time.utcoffset()
+    may_be_seasonal = (
+        name != "UTC"
+        and not rule
+        and offset
+        and abs(offset - standard_offset) == timedelta(hours=1)
+    )
+    if not is_utc and (may_be_seasonal or encoding.get("local_offsets")):
+        return time
+    time = time.astimezone(UTC)
+    return time + compute_zone_offset(time, standard_offset, rule)
 
 
 class ExactEncoder:
@@ -110,14 +145,18 @@ class ExactEncoder:
             ]
             return hash_part(CROSS_KEY, position / 2)
         if name in self._features.get("timestamps", []):
-            time = datetime.fromisoformat(value)
+            time = convert_time(datetime.fromisoformat(value), value.endswith("Z"), encoding)
             keys = [hash_part(WEEKDAY, time.weekday())]
             if ":" in value:
-                keys.append(hash_part(HOUR, time.hour))
+                inputs.append((self._connected_inputs, keys[0], weight))
+                keys, weight = [hash_part(HOUR, time.hour)], encoding.get("hour_weight", weight)
         else:
             keys = [self._hash_value(name, value, seed)]
             common = encoding.get("common")
             if common and keys == [self._hash_value(name, common["value"], seed)]:
                 weight = common["weight"]
+            hash_count = encoding.get("hashes", 1)
+            keys[:0] = [mix_bits(keys[0] + index & UINT64_MASK) for index in range(1, hash_count)]
+            weight /= hash_count
         inputs += [(self._connected_inputs, key, weight) for key in keys]
         return keys[-1]

@@ -15,6 +15,7 @@ from harness.processes import run_neurocut
 from request_rows import Content
 
 SHOP_SPELLINGS = [["t", True], ["f", False], ["7.0", "7"], ["s3"], ["s4"], ["s5"]]
+ZONE_SUFFIXES = ["", "", "", "Z", "-05:00", "+05:30"]
 
 
 def generate_content(generator, row_count):
@@ -24,7 +25,7 @@ def generate_content(generator, row_count):
         amount = round(generator.lognormvariate(3, 1), 2)
         row = {
             "shop": generator.choice(SHOP_SPELLINGS[shop]),
-            "time": f"2024-03-{generator.randint(1, 31):02}T{hour:02}:30:00",
+            "time": f"2024-03-{generator.randint(1, 31):02}T{hour:02}:30:00{ZONE_SUFFIXES[shop]}",
             "amount": amount,
             "tip": generator.choice([0, 0, 0.1, round(generator.random(), 2)]),
         }
@@ -58,6 +59,8 @@ def model_file(directory):
     assert "absent_weight" in next(
         entry for entry in features["encodings"] if entry["field"] == "tip"
     )
+    text = re.sub(r"time_zone = .*?true", 'time_zone = "-05:00 US"', text)
+    text = text.replace('{field = "shop",', '{field = "shop", hashes = 3,')
     # Small enough to replay in Python, and for inputs to collide.
     text = re.sub(r"linear_inputs = \d+", "linear_inputs = 100", text)
     (directory / "model.toml").write_text(re.sub(r"neurons = \d+", "neurons = 300", text))

@@ -69,6 +69,13 @@ def test_reasons_equal_the_archive_and_the_scores_without_each_field(cluster, tm
             difference = round_to_float32(reply["logits"][index]) - round_to_float32(logits[index])
             if row.get(field, "nan") != "nan":
                 expected[index].append((field, round_to_float32(difference)))
+    # No transaction lacks both inputs of the amount, so only an empty row's variant can be sent.
+    empty_reply = gateway.score_rows([{}], explain=3)
+    body = {"inputs": [{"indices": [], "values": []}]}
+    logits = [*empty_reply["logits"], *gateway.fetch_json("/v1/score", body)["logits"]]
+    difference = round_to_float32(round_to_float32(logits[0]) - round_to_float32(logits[1]))
+    assert convert_reasons(empty_reply["reasons"]) == [[("amount", difference)]]
+    expected[-1].append(("amount", dict(reasons[-1])["amount"]))
     assert reasons == [sorted(row, key=lambda reason: -reason[1])[:2] for row in expected]
     assert all(
         found[0][0] == "terminal" and found[0][1] > 0
@@ -118,7 +125,7 @@ def test_tritonclient_gets_the_reasons_of_the_http_interface(cluster):
     path = "/v2/models/fraud/infer"
     assert "needs the parameter explain" in gateway.send_request(path, request).text
     outputs = gateway.fetch_json(path, request | {"parameters": {"explain": 9}})["outputs"]
-    assert (outputs[0]["shape"], outputs[0]["data"]) == ([1, 3], ["terminal", "", ""])
+    assert (outputs[0]["shape"], outputs[0]["data"]) == ([1, 3], ["terminal", "amount", ""])
 
 
 def test_variant_over_the_work_limit_gives_no_reason_and_no_error(start_cluster, tmp_path):

@@ -69,11 +69,19 @@ std::string_view GetCategory(std::string_view text, std::string& buffer) {
   return model::CanonicalizeCategory(text, buffer, {.maps_boolean_letters = true}).value_or(text);
 }
 
-uint32_t EncodeTime(std::string_view text) {
+// Returns nullopt from the column's first cell on that is no timestamp.
+std::optional<model::TimeOfWeek> CountTime(std::string_view text, bool is_sampled,
+                                           uint64_t line_number, TimeStatistics& times) {
+  if (times.first_invalid_line_number != 0) return std::nullopt;
   std::string buffer;
-  const StatusOr<model::TimeOfWeek> time =
-      model::ParseTimeOfWeek(model::CanonicalizeTimestamp(text, buffer).value_or(""));
-  return time.ok() ? time->hour.value_or(24 + time->weekday) : kAbsentKey;
+  const StatusOr<model::WrittenTime> time =
+      model::ParseWrittenTime(model::CanonicalizeTimestamp(text, buffer).value_or(""));
+  if (!time.ok()) {
+    times.first_invalid_line_number = line_number;
+    return std::nullopt;
+  }
+  if (is_sampled) times.zones.AddTime(*time);
+  return time->ComputeTimeOfWeek();
 }
 
 // Spares the columns of other text the time of IsDateText.
@@ -155,19 +163,21 @@ class Profiler {
           std::exchange(states_[index].last_row_number, profile_.row_count) == profile_.row_count;
       states_[index].spellings.AddCell(text, row.label);
       const std::optional<double> number = ParseCellNumber(text, has_decimal_comma_);
-      if (!number && IsAbsentCell(text)) continue;
+      if (is_sampled) sample_row.cells.resize(states_.size());
+      if (!number && IsAbsentCell(text)) {
+        const uint32_t marker_index = CountMarker(text, column.markers);
+        if (is_sampled) sample_row.cells[index].marker_index = marker_index;
+        continue;
+      }
       TimeStatistics& times = column.times;
       if (is_sampled || times.checked_count == 0) CountDate(text, states_[index], times);
       CountCell(index, text, number, row.line_number);
-      const uint32_t time_key =
-          times.first_invalid_line_number == 0 ? EncodeTime(text) : kAbsentKey;
-      if (time_key == kAbsentKey && times.first_invalid_line_number == 0) {
-        times.first_invalid_line_number = row.line_number;
-      }
+      const std::optional time = CountTime(text, is_sampled, row.line_number, times);
       if (!is_sampled) continue;
-      sample_row.cells.resize(states_.size());
       sample_row.cells[index] = EncodeCell(text, number);
-      sample_row.cells[index].time = time_key;
+      if (!time) continue;
+      sample_row.cells[index].weekday = time->weekday;
+      sample_row.cells[index].hour = time->hour;
     }
     for (const std::string_view name : row.nested_keys) {
       ASSIGN_OR_RETURN(const size_t index, FindColumnIndex(std::string(name)));
@@ -239,6 +249,18 @@ class Profiler {
             .number = number.value_or(0)};
   }
 
+  // Returns CellKeys::marker_index. Without white space, a marker has few spellings.
+  uint32_t CountMarker(std::string_view cell, std::vector<AbsenceMarker>& markers) const {
+    const std::string text(absl::StripAsciiWhitespace({cell.data(), cell.size()}));
+    if (text.empty()) return kAbsentKey;
+    const size_t index = std::ranges::find(markers, text, &AbsenceMarker::text) - markers.begin();
+    if (index == markers.size()) {
+      markers.push_back({text, encoder_.EncodeCategorical(encoder_.fields().front(), text)});
+    }
+    ++markers[index].row_count;
+    return index;
+  }
+
   void SummarizeValues(const ValueSample& values, ColumnProfile& column) const {
     ValueStatistics& statistics = column.values;
     if (statistics.present_count == 0) return;
@@ -266,6 +288,7 @@ class Profiler {
                  uint64_t line_number) {
     ColumnProfile& column = profile_.columns[index];
     ColumnState& state = states_[index];
+    column.versions.AddCell(text);
     std::string buffer;
     // The bits of a fraction identify it too, and are faster to get than its canonical text.
     const std::array number_bits = {number.value_or(0)};
@@ -335,6 +358,10 @@ class Profiler {
 };
 
 }  // namespace
+
+bool AbsenceMarker::IsCategory(bool is_verbatim) const {
+  return is_verbatim || !model::IsMissingValue(text);
+}
 
 StatusOr<TableProfile> ProfileTable(const std::string& path, TableOptions options) {
   options.keeps_other_cells = true;

@@ -11,6 +11,8 @@
 #include "model/feed_limit.h"
 #include "model/label_run.h"
 #include "tools/inspect/integer_statistics.h"
+#include "tools/inspect/time_zone_draft.h"
+#include "tools/inspect/version_numbers.h"
 #include "tools/tables/table_reader.h"
 
 namespace neurocut::tools {
@@ -21,8 +23,21 @@ inline constexpr uint32_t kAbsentKey = UINT32_MAX;
 struct CellKeys {
   uint32_t exact = kAbsentKey;
   uint32_t bucketed = kAbsentKey;
-  uint32_t time = kAbsentKey;  // A timestamp's hour, or 24 plus the weekday of a date.
-  double number = 0;           // Valid unless `bucketed` is absent.
+  // Of a timestamp, as it is written. A date has no hour.
+  std::optional<uint8_t> weekday;
+  std::optional<uint8_t> hour;
+  uint32_t marker_index = kAbsentKey;  // In ColumnProfile::markers. The other keys are then absent.
+  double number = 0;                   // Valid unless `bucketed` is absent.
+};
+
+// A text such as NA or NULL. It is absent as a number or a time, but may be a category.
+struct AbsenceMarker {
+  // Whether a categorical field has a value for it.
+  bool IsCategory(bool is_verbatim) const;
+
+  std::string text;
+  uint32_t key = 0;  // Like CellKeys::exact.
+  uint64_t row_count = 0;
 };
 
 // How the cells of a column behave under one encoding, in a uniform sample of the rows.
@@ -61,9 +76,10 @@ struct TimeStatistics {
   uint64_t rise_count = 0;
   uint64_t fall_count = 0;
   double distance_sum = 0;
+  TimeZoneCounter zones;  // Of the sample.
 };
 
-// Cells that are empty or mark absence, such as NA, are not counted.
+// Cells that are empty or mark absence, such as NA, are counted only in `markers`.
 struct ColumnProfile {
   std::string name;
   bool has_ambiguous_name = false;  // A row has it twice, ignoring letter case.
@@ -77,6 +93,8 @@ struct ColumnProfile {
   uint64_t long_number_count = 0;  // Of 10 or more digits, whatever their sign.
   bool has_nested_value = false;   // A JSON object or array.
   std::optional<std::string> spelling_collision;  // SpellingCounter::DescribeCollision.
+  VersionNumberDetector versions;
+  std::vector<AbsenceMarker> markers;
   TimeStatistics times;
   bool has_only_integers = true;  // In any spelling, such as 1002.0.
   bool has_leading_zero = false;  // Such as 01234.

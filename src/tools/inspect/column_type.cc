@@ -18,6 +18,8 @@ constexpr double kContinuityTolerance = 0.3;
 constexpr double kMinQuantityCountCorrelation = 0.5;
 constexpr double kMinQuantityRoundShare = 0.4;
 constexpr double kMaxQuantityInterquartileShare = 0.35;
+// Serial ids leave fewer unused integers between those of a sample.
+constexpr double kMaxIdRangePerRow = 10'000;
 // The years 2005 and 2040.
 constexpr double kMinUnixSeconds = 1'104'537'600;
 constexpr double kMaxUnixSeconds = 2'208'988'800;
@@ -93,13 +95,17 @@ bool IsSmallCodeSet(const ColumnProfile& column) {
          HasFrequentValues(column);
 }
 
+bool IsVersionColumn(const ColumnProfile& column) {
+  return column.text_count == 0 && HasFrequentValues(column) && column.versions.HasVersionNumbers();
+}
+
 ColumnType ChooseColumnType(const ColumnProfile& column) {
   if (column.number_count == 0 || column.text_count > kMaxStrayTextShare * column.number_count) {
     // Amounts such as $5.20 or (5.20) rarely repeat, unlike codes such as 250.01 and V57.
     return {.is_numeric = HasMostlyNumbers(column) && !HasFrequentValues(column) &&
                           (!column.has_only_integers || column.formatted_number_count > 0)};
   }
-  if (!column.has_only_integers) return {.is_numeric = true};
+  if (!column.has_only_integers) return {.is_numeric = !IsVersionColumn(column)};
   if (column.has_leading_zero || IsPredictiveId(column)) return {.is_numeric = false};
   if (HasMostlyLongNumbers(column)) {
     // Large amounts are often 0 too.
@@ -115,12 +121,18 @@ ColumnType ChooseColumnType(const ColumnProfile& column) {
   if (column.max_number < 2 * column.min_number && !IsContinuous(column)) {
     return {.is_numeric = false, .is_uncertain = true};
   }
-  if (!HasRepeatedValues(column) || IsContinuous(column)) {
+  if (IsContinuous(column)) return {.is_numeric = true};
+  const bool has_quantity_shape = integers.round_share >= kMinQuantityRoundShare ||
+                                  integers.interquartile_share <= kMaxQuantityInterquartileShare ||
+                                  integers.count_correlation >= kMinQuantityCountCorrelation;
+  if (HasRepeatedValues(column)) return {.is_numeric = has_quantity_shape, .is_uncertain = true};
+  // Ids rarely repeat too, if the file is a small part of the traffic.
+  if (has_quantity_shape ||
+      column.max_number - column.min_number > kMaxIdRangePerRow * column.number_count) {
     return {.is_numeric = true};
   }
-  return {.is_numeric = integers.round_share >= kMinQuantityRoundShare ||
-                        integers.interquartile_share <= kMaxQuantityInterquartileShare ||
-                        integers.count_correlation >= kMinQuantityCountCorrelation,
+  return {.is_numeric = integers.has_label_trend ||
+                        kMinRowIdDistinctShare * column.values.rows_per_value <= 1,
           .is_uncertain = true};
 }
 

@@ -15,6 +15,9 @@ struct ColumnType {
   bool is_uncertain = false;
 };
 
+// A categorical column in which a smaller share of the values repeat is like a row id.
+inline constexpr double kMinRowIdDistinctShare = 0.95;
+
 ColumnType ChooseColumnType(const ColumnProfile& column);
 
 // Whether most cells are numbers, also with a unit or separators.
@@ -22,6 +25,9 @@ bool HasMostlyNumbers(const ColumnProfile& column);
 
 // Whether the label depends on the value, and adjacent values are unrelated.
 bool IsPredictiveId(const ColumnProfile& column);
+
+// Whether the values are versions such as 2.9, which 2.10 may follow.
+bool IsVersionColumn(const ColumnProfile& column);
 
 // Whether the column has few values, which all repeat often.
 bool IsSmallCodeSet(const ColumnProfile& column);

@@ -1,6 +1,7 @@
 #include "tools/inspect/encoding_draft.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <utility>
 
@@ -16,6 +17,9 @@ constexpr size_t kMinQuantileValueCount = 100;
 constexpr size_t kMaxQuantileFieldCount = 1000;
 constexpr size_t kMaxCommonValueBytes = 100;
 constexpr size_t kMaxThreadCount = 8;
+// Multiplies the part of an hour's weight that its effect on the label adds.
+// journal/bug-night-fraud-underscored.md has the measurements.
+constexpr double kHourEffectFactor = 4;
 
 float RoundWeight(double weight) {
   return static_cast<float>(std::max(std::round(weight * 100), 1.0) / 100);
@@ -33,6 +37,13 @@ std::vector<float> DraftQuantiles(const ColumnProfile& column) {
   return quantiles;
 }
 
+// Returns nullptr unless the cell has a marker that is a value of `field`.
+const AbsenceMarker* FindMarkerValue(const DraftedField& field, const CellKeys& cell) {
+  if (cell.marker_index == kAbsentKey) return nullptr;
+  const AbsenceMarker& marker = field.column->markers[cell.marker_index];
+  return field.IsValue(marker) ? &marker : nullptr;
+}
+
 // Groups the rows as a cross of the field does.
 KeyColumn AssignCrossKeys(const DraftedField& field, std::span<const float> quantiles) {
   std::optional<model::QuantileScale> scale;
@@ -41,7 +52,10 @@ KeyColumn AssignCrossKeys(const DraftedField& field, std::span<const float> quan
   values.reserve(field.column->sample.size());
   for (const CellKeys& cell : field.column->sample) {
     uint32_t key = field.kind == FieldKind::kNumeric ? cell.bucketed : cell.exact;
-    if (field.kind == FieldKind::kTimestamp) key = cell.time;
+    if (field.kind == FieldKind::kTimestamp) {
+      key = cell.weekday ? cell.hour.value_or(24 + *cell.weekday) : kAbsentKey;
+    }
+    if (const AbsenceMarker* marker = FindMarkerValue(field, cell)) key = marker->key;
     if (scale && key != kAbsentKey) {
       key = static_cast<uint32_t>(scale->FindPoint(cell.number).position /
                                   model::kPositionsPerCrossKey);
@@ -61,6 +75,9 @@ std::optional<model::CommonValue> FindCommonValue(const DraftedField& field, con
     const auto number = static_cast<float>(cell.number);
     return std::isfinite(number) ? std::optional(model::CommonValue{number}) : std::nullopt;
   }
+  if (const AbsenceMarker* marker = FindMarkerValue(field, cell)) {
+    return model::CommonValue{marker->text};
+  }
   const ValueStatistics& values = field.column->values;
   std::string buffer;
   if (values.majority_key != cell.exact || values.majority_text.size() > kMaxCommonValueBytes ||
@@ -68,6 +85,27 @@ std::optional<model::CommonValue> FindCommonValue(const DraftedField& field, con
     return std::nullopt;
   }
   return model::CommonValue{values.majority_text};
+}
+
+// In time order, all rows of a step share their hour. Every input that most rows have then competes
+// with the hour's for a daily change of the label rate, and would relearn it each day. The weekday
+// is one of them, so it gets only the weight of its own effect.
+void SplitTimestampWeight(const ColumnProfile& column, std::span<const uint8_t> labels,
+                          ThreadPool& threads, model::FieldEncoding& encoding) {
+  if (std::ranges::none_of(column.sample,
+                           [](const CellKeys& cell) { return cell.hour.has_value(); })) {
+    return;
+  }
+  const double hour_weight = encoding.weight;
+  encoding.hour_weight = RoundWeight(
+      hour_weight + (kHourEffectFactor - 1) * std::max(hour_weight - GetNoEffectWeight(), 0.0));
+  std::vector<uint64_t> weekdays;
+  weekdays.reserve(column.sample.size());
+  for (const CellKeys& cell : column.sample)
+    weekdays.push_back(cell.weekday ? *cell.weekday + 1 : 0);
+  const FieldEffects::Field effect =
+      EstimateFieldEffects(std::array{AssignKeys(weekdays)}, labels, threads).fields.front();
+  encoding.weight = RoundWeight(effect.weight * (1 - effect.match_probability));
 }
 
 }  // namespace
@@ -90,6 +128,9 @@ model::FeatureSettings DraftEncodings(std::span<const DraftedField> fields,
     if (std::ranges::binary_search(numeric_indices, index)) {
       encoding.quantiles = DraftQuantiles(*fields[index].column);
     }
+    if (fields[index].kind == FieldKind::kTimestamp) {
+      fields[index].column->times.zones.DraftTimeZone(encoding);
+    }
     columns[index] = AssignCrossKeys(fields[index], encoding.quantiles);
   });
 
@@ -105,6 +146,9 @@ model::FeatureSettings DraftEncodings(std::span<const DraftedField> fields,
       continue;
     }
     encoding.weight = RoundWeight(weight * (1 - match_probability));
+    if (fields[index].kind == FieldKind::kTimestamp) {
+      SplitTimestampWeight(*fields[index].column, labels, threads, encoding);
+    }
     encoding.common = FindCommonValue(fields[index], columns[index], common_key);
     if (encoding.common)
       encoding.common->weight = std::exchange(encoding.weight, RoundWeight(rare_weight));

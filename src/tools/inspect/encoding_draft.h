@@ -14,6 +14,12 @@ enum class FieldKind : uint8_t { kCategorical, kNumeric, kTimestamp };
 struct DraftedField {
   const ColumnProfile* column = nullptr;
   FieldKind kind = FieldKind::kCategorical;
+  bool is_verbatim = false;
+
+  // Whether the field has a value in a row with `marker`.
+  bool IsValue(const AbsenceMarker& marker) const {
+    return kind == FieldKind::kCategorical && marker.IsCategory(is_verbatim);
+  }
 };
 
 // Sets `encodings` and `crosses` of the result. `labels` is TableProfile::sample_labels.

@@ -176,6 +176,8 @@ std::vector<FieldEffects::Pair> SelectPairs(std::span<const KeyColumn> columns,
 
 }  // namespace
 
+double GetNoEffectWeight() { return ComputeFieldWeight({}); }
+
 KeyColumn AssignKeys(std::span<const uint64_t> values) {
   absl::flat_hash_map<uint64_t, uint32_t> keys_by_value = {{0, 0}};
   KeyColumn column;

@@ -43,4 +43,7 @@ struct FieldEffects {
 FieldEffects EstimateFieldEffects(std::span<const KeyColumn> columns,
                                   std::span<const uint8_t> labels, ThreadPool& threads);
 
+// The FieldEffects::Field::weight of a field that does not predict the label.
+double GetNoEffectWeight();
+
 }  // namespace neurocut::tools

@@ -1,5 +1,6 @@
 #include "tools/inspect/integer_statistics.h"
 
+#include <array>
 #include <cmath>
 #include <iterator>
 #include <utility>
@@ -41,6 +42,26 @@ std::optional<double> ComputeLabelContinuity(const CountsByValue& counts_by_valu
   if (standard_error == 0 || equal_sum < kMinSignificantZScore * standard_error)
     return std::nullopt;
   return (adjacent_sum / adjacent_weight) / (equal_sum / equal_weight);
+}
+
+// Pearson's chi-squared test, on ranges with equal numbers of distinct values.
+bool HasLabelTrend(const CountsByValue& counts_by_value) {
+  constexpr size_t kRangeCount = 8;
+  constexpr double kMinChiSquared = 24.3;  // A p-value of 0.001.
+  std::array<LabelCounts, kRangeCount> ranges;
+  LabelCounts total;
+  for (size_t index = 0; const auto& [value, counts] : counts_by_value) {
+    for (LabelCounts* sum : {&ranges[index++ * kRangeCount / counts_by_value.size()], &total}) {
+      sum->row_count += counts.row_count;
+      sum->positive_count += counts.positive_count;
+    }
+  }
+  const double prior = static_cast<double>(total.positive_count) / total.row_count;
+  double square_sum = 0;
+  for (const auto& [row_count, positive_count] : ranges) {
+    if (row_count > 0) square_sum += std::pow(positive_count - prior * row_count, 2) / row_count;
+  }
+  return square_sum > kMinChiSquared * prior * (1 - prior);
 }
 
 double ComputeCountCorrelation(const CountsByValue& counts_by_value) {
@@ -87,7 +108,8 @@ IntegerStatistics ComputeIntegerStatistics(const CountsByValue& counts_by_value)
   return {.label_continuity = ComputeLabelContinuity(counts_by_value),
           .count_correlation = ComputeCountCorrelation(counts_by_value),
           .round_share = ComputeRoundShare(counts_by_value),
-          .interquartile_share = ComputeInterquartileShare(counts_by_value)};
+          .interquartile_share = ComputeInterquartileShare(counts_by_value),
+          .has_label_trend = HasLabelTrend(counts_by_value)};
 }
 
 }  // namespace neurocut::tools

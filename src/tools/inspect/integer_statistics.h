@@ -28,6 +28,7 @@ struct IntegerStatistics {
   // The interquartile range of the distinct values, divided by their range. It is 0.5 for evenly
   // spaced ids, and lower for a quantity, whose values are sparse in the tails.
   double interquartile_share = 0.5;
+  bool has_label_trend = false;  // The label rate differs significantly between ranges of values.
 };
 
 IntegerStatistics ComputeIntegerStatistics(const CountsByValue& counts_by_value);

@@ -17,7 +17,6 @@ namespace neurocut::tools {
 namespace {
 
 constexpr double kMinLeakAuc = 0.99;
-constexpr double kMinRowIdDistinctShare = 0.95;
 // In fewer rows, repeats and disorder can be absent by chance.
 constexpr uint64_t kMinRowIdRowCount = 100;
 // More numbers are quantities, even if 1.1 and 1.10 differ in their labels.
@@ -80,15 +79,45 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
   return "";
 }
 
+// Returns an empty text if a categorical field can use the canonical form.
+std::string FindReasonForVerbatim(const ColumnProfile& column) {
+  if (column.spelling_collision) return *column.spelling_collision;
+  if (IsVersionColumn(column)) return "the values look like version numbers and not quantities";
+  return column.has_fraction && column.has_dotted_code
+             ? "some values with a dot are codes and not numbers"
+             : "";
+}
+
+// The rows in which `train` sends a value for the field.
+uint64_t CountPresentRows(const DraftedField& field) {
+  uint64_t row_count = field.column->values.present_count;
+  for (const AbsenceMarker& marker : field.column->markers) {
+    if (field.IsValue(marker)) row_count += marker.row_count;
+  }
+  return row_count;
+}
+
+void WarnAboutMarkers(const DraftedField& field, std::vector<std::string>& warnings) {
+  std::vector<std::string> texts;
+  for (const AbsenceMarker& marker : field.column->markers) {
+    if (field.IsValue(marker)) texts.push_back(model::QuoteTomlString(marker.text));
+  }
+  if (texts.empty()) return;
+  warnings.push_back(fmt::format(
+      "in {}, {} is a category, which differs from null; if it marks a missing value, empty those "
+      "cells and draft again",
+      model::QuoteTomlString(field.column->name), fmt::join(texts, " or ")));
+}
+
 // A model refuses the category 1.10 unless the field is declared, since it may or may not be 1.1.
-void DeclareSpellings(const ColumnProfile& column, model::FeatureSettings& features,
+void DeclareSpellings(const DraftedField& field, model::FeatureSettings& features,
                       std::vector<std::string>& warnings) {
-  if (column.spelling_collision || (column.has_fraction && column.has_dotted_code)) {
+  const ColumnProfile& column = *field.column;
+  if (field.is_verbatim) {
     features.verbatim.push_back(column.name);
-    warnings.push_back(fmt::format(
-        "in {}, {}, so it is verbatim; clients must spell its values as the file does",
-        model::QuoteTomlString(column.name),
-        column.spelling_collision.value_or("some values with a dot are codes and not numbers")));
+    warnings.push_back(
+        fmt::format("in {}, {}, so it is verbatim; clients must spell its values as the file does",
+                    model::QuoteTomlString(column.name), FindReasonForVerbatim(column)));
   } else if (column.has_fraction) {
     features.decimal.push_back(column.name);
   }
@@ -149,7 +178,8 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
                       is_numeric ? "quantities" : "ids",
                       is_numeric ? "ids, make it categorical" : "quantities, make it numeric"));
     }
-    fields.push_back({&column, kind});
+    fields.push_back(
+        {&column, kind, kind == FieldKind::kCategorical && !FindReasonForVerbatim(column).empty()});
     lines += fmt::format("  {},  # {} values\n", name, column.values.distinct_count);
   }
   if (fields.empty()) {
@@ -158,13 +188,17 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
   }
   model::FeatureSettings encodings = DraftEncodings(fields, profile.sample_labels);
   model::GuardSettings guards{.run_limits = profile.run_limits, .feed_limit = profile.feed_limit};
-  for (const auto& [column, kind] : fields) {
-    if (kind == FieldKind::kCategorical) DeclareSpellings(*column, encodings, draft.warnings);
-    if (column->values.present_count == profile.row_count)
-      guards.required_fields.push_back(column->name);
+  for (const DraftedField& field : fields) {
+    if (field.kind == FieldKind::kCategorical) DeclareSpellings(field, encodings, draft.warnings);
+    WarnAboutMarkers(field, draft.warnings);
+    if (CountPresentRows(field) == profile.row_count)
+      guards.required_fields.push_back(field.column->name);
   }
   const NetworkDraft network = DraftNetwork(fields, !encodings.crosses.empty());
   encodings.linear_input_count = network.linear_input_count;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    if (IsIdField(fields[index])) encodings.encodings[index].hash_count = network.id_hash_count;
+  }
   if (!network.warning.empty()) draft.warnings.push_back(network.warning);
   draft.toml_text = fmt::format(
       "# Drafted from {} rows, {} of them positive. Keep only fields that are known when a\n"

@@ -20,6 +20,9 @@ constexpr uint64_t kInputsPerQuantile = 20;
 constexpr uint64_t kMaxInputCountOfSmallModel = 2'000'000;
 constexpr uint64_t kInputsPerCategoryOfLargeModel = 7;
 constexpr uint64_t kMaxConnectedInputCount = 16'000'000;
+constexpr uint64_t kMinIdCount = 1000;
+// journal/bug-unseen-card-inherits-score.md has the measurements.
+constexpr uint32_t kMaxIdHashCount = 3;
 
 // The dense layer dominates the cost of a row with many numeric fields, each of which has three
 // connected inputs, and the memory of a model with many inputs.
@@ -31,28 +34,48 @@ uint32_t ChooseDenseNeuronCount(std::span<const DraftedField> fields,
 
 }  // namespace
 
+bool IsIdField(const DraftedField& field) {
+  return field.kind == FieldKind::kCategorical &&
+         field.column->values.distinct_count >= kMinIdCount;
+}
+
 NetworkDraft DraftNetwork(std::span<const DraftedField> fields, bool has_crosses) {
   uint64_t category_count = 0;
+  uint64_t id_count = 0;
   uint64_t quantile_count = 0;
-  for (const auto& [column, kind] : fields) {
-    if (kind == FieldKind::kCategorical) {
-      category_count += column->values.distinct_count;
+  for (const DraftedField& field : fields) {
+    if (field.kind == FieldKind::kCategorical) {
+      category_count += field.column->values.distinct_count;
+      if (IsIdField(field)) id_count += field.column->values.distinct_count;
     } else {
       quantile_count += model::kQuantileCount;
     }
   }
-  const uint64_t small_count = std::min(
-      kInputsPerCategoryOfSmallModel * category_count + kInputsPerQuantile * quantile_count,
-      kMaxInputCountOfSmallModel);
-  const uint64_t large_count = kInputsPerCategoryOfLargeModel * category_count;
+  const auto count_used_inputs = [&](uint32_t hash_count) {
+    return category_count + (hash_count - 1) * id_count;
+  };
+  uint32_t hash_count = kMaxIdHashCount;
+  while (hash_count > 1 &&
+         kInputsPerCategoryOfLargeModel * count_used_inputs(hash_count) > kMaxConnectedInputCount) {
+    --hash_count;
+  }
+  const uint64_t used_count = count_used_inputs(hash_count);
+  // Each of a new id's hashes may collide, so the second factor keeps the probability that any
+  // does.
+  const uint64_t small_count =
+      std::min(kInputsPerCategoryOfSmallModel * count_used_inputs(hash_count * hash_count) +
+                   kInputsPerQuantile * quantile_count,
+               kMaxInputCountOfSmallModel);
+  const uint64_t large_count = kInputsPerCategoryOfLargeModel * used_count;
   const uint64_t input_count =
       std::clamp(std::max(small_count, large_count) / kInputCountUnit * kInputCountUnit,
                  kInputCountUnit, kMaxConnectedInputCount);
   NetworkDraft network{.connected_input_count = static_cast<uint32_t>(input_count),
                        .linear_input_count = static_cast<uint32_t>(
                            std::max(kMinLinearInputCount, has_crosses ? input_count : 0)),
-                       .dense_neuron_count = ChooseDenseNeuronCount(fields, input_count)};
-  const double used_share = 1 - std::exp(-static_cast<double>(category_count) / input_count);
+                       .dense_neuron_count = ChooseDenseNeuronCount(fields, input_count),
+                       .id_hash_count = hash_count};
+  const double used_share = 1 - std::exp(-static_cast<double>(used_count) / input_count);
   if (used_share > model::kMaxUsedInputShare) {
     network.warning = fmt::format(
         "about {} categories will use {:.0f}% of the {} connected inputs, so that many share a "

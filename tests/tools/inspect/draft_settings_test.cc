@@ -95,12 +95,95 @@ TEST(DraftSettingsTest, CategoriesWithFractionsAreDeclared) {
   EXPECT_EQ(comma_features.verbatim.size() + comma_features.decimal.size(), 2);
 }
 
+TEST(DraftSettingsTest, AbsenceMarkersCountAsTrainSendsThem) {
+  std::string text = "device,proxy,browser,amount,version,y\n";
+  for (int index = 0; index < 5000; ++index) {
+    const bool is_rare = index % 20 == 0;
+    text += fmt::format("{},{},{},{},{},{:d}\n",
+                        is_rare          ? "NA"
+                        : index % 3 == 0 ? "ios"
+                                         : "web",
+                        is_rare ? "tor" : "none",
+                        is_rare          ? "NULL"
+                        : index % 3 == 0 ? "a"
+                                         : "b",
+                        is_rare ? "NA" : fmt::format("{}.5", index % 101),
+                        is_rare          ? "NULL"
+                        : index % 3 == 0 ? "1.1"
+                                         : "1.1.2",
+                        index % 40 == 0 || index % 97 == 0);
+  }
+  const model::ModelSettings settings = DraftSettings(text);
+  EXPECT_THAT(settings.guards.required_fields, ElementsAre("device", "proxy", "version"));
+  const std::vector<model::FieldEncoding>& encodings = settings.features->encodings;
+  EXPECT_EQ(std::get<std::string>(encodings[1].common.value().value), "none");
+  for (const size_t index : {0, 1, 4}) EXPECT_EQ(encodings[index].absent_weight, 0) << index;
+  for (const size_t index : {2, 3}) EXPECT_GT(encodings[index].absent_weight, 0) << index;
+}
+
+TEST(DraftSettingsTest, OnlyFractionsThatCountLikeVersionsAreVerbatim) {
+  const auto is_verbatim = [](const std::vector<std::string>& values) {
+    std::string text = "x,y\n";
+    for (size_t index = 0; index < 1000; ++index) {
+      text += fmt::format("{},{:d}\n", values[index % values.size()], index % 7 == 0);
+    }
+    const model::FeatureSettings features = *DraftSettings(text).features;
+    EXPECT_EQ(features.verbatim.size() + features.numeric.size(), 1);
+    return !features.verbatim.empty();
+  };
+  EXPECT_TRUE(is_verbatim({"2.7", "2.8", "2.9"}));
+  EXPECT_TRUE(is_verbatim({"2.9", "2.10", "2.11", "3.0", "3.1"}));
+  EXPECT_FALSE(is_verbatim({"2.8", "2.9", "3.0", "3.1"}));
+  EXPECT_FALSE(is_verbatim({"1.0", "1.5", "2.0", "2.5"}));
+  EXPECT_FALSE(is_verbatim({"0.1", "0.2", "0.3"}));
+  EXPECT_FALSE(is_verbatim({"4.99", "9.99", "19.99"}));
+}
+
+TEST(DraftSettingsTest, RarelyRepeatedIntegersAreIdsUnlessTheirShapeOrLabelsShowAQuantity) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Random random(seed);
+    std::string text = "terminal,cents,age_days,y\n";
+    for (int index = 0; index < 5000; ++index) {
+      const uint64_t terminal = random.DrawBelow(15'000);
+      const auto cents = static_cast<uint64_t>(std::exp(6 + 7 * random.DrawFraction()));
+      const uint64_t age_days = random.DrawBelow(15'000);
+      const double risk = CombineHashes(seed, terminal) % 100 == 0 ? 0.9
+                          : age_days < 2000                        ? 0.1
+                                                                   : 0.002;
+      text += fmt::format("{},{},{},{:d}\n", terminal, cents, age_days, random.DrawBool(risk));
+    }
+    EXPECT_THAT(DraftSettings(text).features->categorical, ElementsAre("terminal")) << seed;
+  }
+}
+
+TEST(DraftSettingsTest, TimeZoneFollowsTheOffsetsOfTheFile) {
+  const auto draft_zone = [](const std::vector<std::string>& times) {
+    std::string text = "time,y\n";
+    for (size_t index = 0; index < 1000; ++index) {
+      text += fmt::format("{},{:d}\n", times[index % times.size()], index % 7 == 0);
+    }
+    const model::FieldEncoding encoding = DraftSettings(text).features->encodings.at(0);
+    return encoding.time_zone.transform(model::FormatTimeZone).value_or("none") +
+           (encoding.has_local_offsets ? ", local" : "");
+  };
+  EXPECT_EQ(draft_zone({"2024-01-01T10:00", "2024-07-01T10:00"}), "none");
+  EXPECT_EQ(draft_zone({"2024-01-01T10:00Z", "2024-07-01T10:00Z"}), "UTC");
+  EXPECT_EQ(draft_zone({"2024-01-01T10:00+09:00", "2024-07-01T10:00Z"}), "+09:00");
+  EXPECT_EQ(draft_zone({"2024-07-01T10:00+02:00", "2024-08-01T10:00+02:00"}), "+02:00");
+  EXPECT_EQ(draft_zone({"2024-03-20T10:00+01:00", "2024-04-01T10:00+02:00"}), "+01:00 EU");
+  EXPECT_EQ(draft_zone({"2024-01-01T10:00-05:00", "2024-07-01T10:00-04:00"}), "-05:00 US");
+  EXPECT_EQ(draft_zone({"2024-01-01T10:00+11:00", "2024-07-01T10:00+10:00"}), "+10:00 AU");
+  EXPECT_EQ(
+      draft_zone({"2024-01-01T10:00+09:00", "2024-07-01T10:00+09:00", "2024-07-01T10:00-07:00"}),
+      "+09:00, local");
+}
+
 TEST(DraftSettingsTest, GuardsFollowEveryRowOfTheFile) {
   std::string text = "shop,coupon,amount,event,y\n";
   for (int index = 0; index < 250'000; ++index) {
     const bool is_attack = index >= 1000 && index < 1400;
     text += fmt::format("s{},{},{}.5,e{},{:d}\n", index % 3,
-                        index == 77      ? "NA"
+                        index == 77      ? "NULL"
                         : index % 2 == 0 ? "a"
                                          : "b",
                         index % 101, index, is_attack || index % 97 == 0);
