@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness.processes import get_error_output, run_neurocut
+from harness.processes import get_error_output, is_running, run_neurocut
 from harness.workload import make_batch
 
 
@@ -58,10 +58,10 @@ def test_down_ends_no_node_of_another_cluster(start_cluster):
     mistaken = start_cluster(servers=1)
     mistaken.stop()
     other = start_cluster(servers=1)
-    pids = other.list_pids()
+    nodes = other.list_nodes()
     link_nodes(mistaken, other.directory / "nodes")
     mistaken.stop()
-    assert other.list_pids() == pids
+    assert all(is_running(node["pid"]) for node in nodes)
 
 
 def test_foreign_directories_are_neither_read_nor_deleted(start_cluster):
@@ -107,7 +107,7 @@ def test_removed_directory_stays_until_the_cluster_has_recovered(start_cluster, 
     (tmp_path / "backup" / name).rename(nodes_directory / name)
     for index in range(2):
         (nodes_directory / f"controller-{index}").rename(tmp_path / f"controller-{index}")
-    options = {"data_dir": cluster.directory, "detach": True, "start_timeout": 1}
+    options = {"data_dir": cluster.directory, "detach": True, "start_timeout": 5}
     assert "was not ready" in get_error_output("up", **options)
     assert (nodes_directory / name / "identity").exists()
 

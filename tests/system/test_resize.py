@@ -10,7 +10,7 @@ from harness.workload import PROBE_ROWS, make_batch
 
 def get_layout(cluster):
     partition_count = len(cluster.read_config()["partitions"])
-    return partition_count, len(cluster.list_nodes("server")) / partition_count
+    return partition_count, len(cluster.list_node_configs("server")) / partition_count
 
 
 def train_and_stop(cluster, sequence=1):
