@@ -6,6 +6,6 @@ Found by a model testing `ingest`.
 
 **Cause.** librdkafka retries both without an error.
 
-**Fix.** A partition without messages queries its end offset every 5 s, and reports a failure or an offset that does not arrive. After 15 s without an assignment the process says so. If it has no partition it then reads all, which is safe because the group only spreads the work.
+**Fix.** A partition of either topic without messages queries its end offset every 5 s, and reports a failure or an offset that does not arrive. After 15 s without an assignment the process says so. If it has no partition it then reads all, which is safe because the group only spreads the work.
 
 **Test.** `test_outage_without_a_connection_error_is_reported` and `test_group_without_an_assignment_stops_no_partition`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <utility>
 
 namespace neurocut::tools::ingest {
 namespace {
@@ -75,6 +76,8 @@ Status LabelReader::OpenCursor() {
   catch_up_offset_ = queried_end_offset_ = retained.end;
   end_query_time_ = query_time;
   ASSIGN_OR_RETURN(cursor_, PartitionCursor::Open(client_, partition_, progress_.next_offset));
+  is_cursor_checked_ = false;
+  monitor_.Reset();
   return OkStatus();
 }
 
@@ -87,7 +90,14 @@ Status LabelReader::ReadMessages() {
     ASSIGN_OR_RETURN(std::optional<KafkaMessage> message, cursor_->ReadMessage());
     if (!message) {
       progress.next_offset = cursor_->position();
+      monitor_.RecordEmptyRead(progress.next_offset, BootClock::now());
       break;
+    }
+    monitor_.Reset();
+    // The leader may have changed since the cursor opened. From here on, the cursor would fail.
+    if (!std::exchange(is_cursor_checked_, true)) {
+      RETURN_IF_ERROR(
+          context_.record.CheckReadMark(partition_, progress_.read_mark, progress_.next_offset));
     }
     if (!is_identified_) {
       ASSIGN_OR_RETURN(is_identified_, context_.record.CheckPartitionIdentity(partition_));

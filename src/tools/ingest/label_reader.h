@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "tools/ingest/fetch_monitor.h"
 #include "tools/ingest/ingest_context.h"
 #include "tools/ingest/label_backlog.h"
 #include "tools/ingest/label_deletion.h"
@@ -42,7 +43,7 @@ class LabelReader {
   LabelProgress& progress() { return progress_; }
   const LabelProgress& progress() const { return progress_; }
   // A transient error, or the cause of a stop.
-  const Status& status() const { return status_; }
+  const Status& status() const { return status_.ok() ? monitor_.status() : status_; }
   bool is_stopped() const { return !status_.ok() && !IsTransient(status_); }
   // Whether it has read everything that existed when it last connected.
   bool IsCaughtUp() const { return cursor_ && progress_.next_offset >= catch_up_offset_; }
@@ -71,6 +72,7 @@ class LabelReader {
   const OffsetRanges skipped_offsets_;
   LabelProgress progress_;
   std::unique_ptr<PartitionCursor> cursor_;
+  bool is_cursor_checked_ = false;
   int64_t catch_up_offset_ = 0;
   // The last query of the partition's end: its result, and the Unix time before it.
   int64_t queried_end_offset_ = 0;
@@ -79,6 +81,7 @@ class LabelReader {
   int64_t unix_time_ = 0;  // Before the last read.
   Status status_;
   TimePoint retry_time_ = kDistantPast;
+  FetchMonitor monitor_{context_.brokers, partition_};
 };
 
 }  // namespace neurocut::tools::ingest

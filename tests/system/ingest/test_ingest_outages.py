@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from harness.ingest import ROW_TRACKING_MODEL
-from harness.kafka_broker import ScriptedBroker
+from harness.kafka_broker import Partition, ScriptedBroker
 from harness.kafka_cluster import NO_LEADER, REQUEST_KEYS, ScriptedCluster
 from harness.kafka_mock import MockCluster
 from harness.processes import wait_until
@@ -33,6 +33,20 @@ class OutageRun:
         for partition in self.partitions:
             partition.append_values(self.stream.rows.create_rows(10))
         self.ingest = self.stream.start_ingest(*self.arguments)
+
+    def start_label_join(self):
+        self.stream.options |= {
+            "labels_topic": "chargebacks",
+            "id_field": "key",
+            "label_delay": "1h",
+            "default_label": 0,
+            "has_earlier_labels": True,
+            "label_directory": self.stream.directory / "labels",
+        }
+        for partition in self.broker.create_topic("chargebacks", 2):
+            partition.append_values([{}])
+        self.start_ingest()
+        self.ingest.wait_for_metric("heartbeats_total", 2)
 
     def wait_until_learned(self, partition_index):
         expected_ranges = [(0, self.partitions[partition_index].end_offset - 1)]
@@ -155,25 +169,37 @@ def test_partition_without_a_leader_does_not_delay_a_restart(run):
 
 
 @pytest.mark.parametrize("request_name", ["ListOffsets", "Fetch"])
-def test_hung_labels_partition_stops_neither_metrics_nor_exit(run, request_name, tmp_path):
-    labels = run.broker.create_topic("chargebacks", 2)
-    run.stream.options |= {
-        "labels_topic": "chargebacks",
-        "id_field": "key",
-        "label_delay": "1h",
-        "default_label": 0,
-        "label_directory": tmp_path / "labels",
-    }
-    for partition in labels:
-        partition.append_values([{}])
-    run.start_ingest()
-    run.ingest.wait_for_metric("heartbeats_total", 2)
+def test_hung_labels_partition_stops_neither_metrics_nor_exit(run, request_name):
+    run.start_label_join()
     run.broker.nodes[2].faults[request_name] = "hang"
     run.broker.nodes[2].close_connections()
     run.wait_for_fault(2, request_name)
     run.ingest.wait_for_output("Learned 0 rows")
     run.ingest.process.send_signal(signal.SIGTERM)
     run.ingest.wait_for_exit(0)
+
+
+def test_labels_partition_without_a_leader_is_reported(run):
+    run.start_label_join()
+    series = 'partition_retrying{topic="chargebacks",partition="1"}'
+    run.broker.leaders["chargebacks", 1] = NO_LEADER
+    run.ingest.wait_for_metric(series, 1)
+    run.broker.leaders["chargebacks", 1] = 1
+    run.broker.topics["chargebacks"][1].append_values([{}])
+    run.ingest.wait_for_metric("heartbeats_total", 3)
+    run.ingest.wait_for_metric(series, 0)
+
+
+def test_truncated_labels_partition_on_a_new_leader_stops_ingest(run):
+    run.start_label_join()
+    run.broker.nodes[2].faults["Fetch"] = "hang"
+    run.wait_for_fault(2, "Fetch")
+    run.broker.leaders["chargebacks", 1] = 1
+    replica = Partition()
+    replica.append_values([{"key": "a", "fraud": 1}, {}])
+    run.broker.topics["chargebacks"][1] = replica
+    run.broker.nodes[2].clear_faults()
+    assert "chargebacks was recreated or truncated" in run.ingest.wait_for_exit(1)
 
 
 def test_crashed_broker_stops_only_its_partition_until_the_election(create_stream):
