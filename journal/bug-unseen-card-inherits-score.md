@@ -34,3 +34,6 @@ One run each on one server, without the feed limit, and with all changes to `dra
 
 With three times the inputs, a small model had three times the partial collisions, and failed the test of tenfold growth: 51 of 2,000 new cards scored over twice the median, where 30 may.
 So a small model has up to nine times the connected inputs, within the same limit of 2 million, and a large one three times. Each row has two more inputs for each id field.
+
+On the handbook's first 200,000 payments, which have two id fields, `evaluate` took 4.2 to 4.4 s of CPU time with the new draft, in three runs on a busy machine. With the old draft it took
+2.6 to 3.0 s, and 2.8 to 3.2 s in `622ba7d2`. `draft` itself took 1.7 to 2.3 s for 700,000 payments in both.
