@@ -81,3 +81,18 @@ The weights end with cluster version 5. Ending them with the coordinator's relea
 and it could not know which release coordinated each step of a mixed cluster. The old rule is now `model/feed_discount.h`, and can go once cluster version 4 does. The status warns until the upgrade is finalized.
 
 A mixed cluster refuses by the rules of its coordinator's release. An older gateway answers `complete` with 400, an older coordinator ignores it, and an older `ingest` retries a refused batch and prints the cause.
+
+## What a first test found
+
+A model that had not written the change tested it, and found these faults. Each has a test.
+
+| Fault | Fix |
+|---|---|
+| A wave of 20% on one terminal was 76% of its partition's rows, and stopped that partition. | `ingest` declares such a batch complete if the concurrent batches of all its partitions have the share of a wave. Letting good rows raise the cluster's limit instead would admit 150 plain chargebacks. A process that reads only the attacked partition still stops. |
+| With a twentieth of the good rows at the weight 20, a dead feed was refused 20 times too late: 169 caught frauds became 3. | Open. Counting the run by the batch's mean weight stopped it in time, but then refused traffic whose weights are amounts after 65 rows. A fix needs the run's weight and the usual weight of a fraud in the record; time ran out. |
+| With amounts as weights, one large fraud was refused as a backlog. | A batch's share is by weight, but its surplus is in rows. |
+| `train` learned a backlog in 50 small files, or behind 5,000 ordinary rows. | The batches of files add to the surplus, and a file without event times may have no stretch with a surplus of over 150. |
+| An upgraded cluster refused a run like those of its history. | Without a balance, the longest run counts as a quarter of the limit on runs. Until that has decayed, over some thousand frauds, a dead feed is stopped only by that limit. |
+| A refused outage became the longest run, so the next one could be three times as long. | A run is no evidence if one more batch would have exceeded the limit. Sudden falls are therefore refused somewhat more often than in the table above. |
+| After `guards set` of a limit on runs, a resize dropped a derived feed limit. | The export states it. |
+| `evaluate` refused a file that ends without frauds, and named an option of `train`. | It no longer applies that rule. |

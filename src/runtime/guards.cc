@@ -171,6 +171,16 @@ model::FeedLimit GetFeedLimit(const model::ModelSettings& settings, const wire::
   return limit;
 }
 
+model::FeedBalance GetFeedBalance(const model::ModelSettings& settings,
+                                  const wire::Record& record) {
+  const model::FeedLimit limit = GetFeedLimit(settings, record);
+  if (record.has_feed_balance() || record.applied_rows() == 0 || limit.burst_rows == 0) {
+    return ReadFeedBalance(record.feed_balance());
+  }
+  const auto max_run = static_cast<double>(GetRunLimits(settings, record)[!limit.label]);
+  return {.longest_run_rows = max_run / model::kLongestRunMargin};
+}
+
 model::FeedLimit GetDiscountLimit(const model::GuardSettings& settings,
                                   const wire::Record& record) {
   if (GetClusterVersion(record) >= kClusterVersion5) return {};
@@ -203,7 +213,7 @@ wire::GuardReport MakeGuardReport(const model::ModelSettings& model_settings,
   report.set_feed_label(feed_limit.label);
   report.set_feed_burst_rows(feed_limit.burst_rows);
   report.set_feed_interval_rows(feed_limit.interval_rows);
-  const model::FeedBalance balance = ReadFeedBalance(record.feed_balance());
+  const model::FeedBalance balance = GetFeedBalance(model_settings, record);
   if (feed_limit.burst_rows != 0) {
     report.set_feed_available_rows(static_cast<uint64_t>(balance.CountAvailableRows(feed_limit)));
     report.set_feed_has_backlog(balance.has_backlog);
@@ -220,21 +230,25 @@ wire::GuardReport MakeGuardReport(const model::ModelSettings& model_settings,
   return report;
 }
 
-model::GuardSettings ExportGuardSettings(const model::GuardSettings& settings,
+model::GuardSettings ExportGuardSettings(const model::ModelSettings& model_settings,
                                          const wire::Record& record) {
+  const model::GuardSettings& settings = model_settings.guards;
+  // A model with any stated limit derives none, so it must state a derived feed limit too.
   model::GuardSettings exported{.run_limits = GetConfiguredRunLimits(settings, record),
-                                .feed_limit = GetConfiguredFeedLimit(settings, record),
+                                .feed_limit = record.has_guards()
+                                                  ? GetFeedLimit(model_settings, record)
+                                                  : settings.feed_limit,
                                 .required_fields = settings.required_fields};
   for (uint32_t index = 0; const std::string& name : settings.required_fields) {
     if (IsFieldSuspended(settings, record, index++)) exported.suspended_fields.push_back(name);
   }
-  // The export of a model without limits gets no [guards] table.
-  if (exported.run_limits != model::LabelRunLimits{}) {
-    exported.initial_run = ReadLabelRun(record.label_run());
-  }
   // A release without cluster version 5 cannot read the balance.
-  if (exported.feed_limit.burst_rows != 0 && GetClusterVersion(record) >= kClusterVersion5) {
-    exported.initial_feed_balance = ReadFeedBalance(record.feed_balance());
+  const bool has_balance =
+      record.has_feed_balance() && GetClusterVersion(record) >= kClusterVersion5;
+  if (has_balance) exported.initial_feed_balance = ReadFeedBalance(record.feed_balance());
+  // The export of a model without stated or derived limits gets no [guards] table.
+  if (has_balance || exported.run_limits != model::LabelRunLimits{}) {
+    exported.initial_run = ReadLabelRun(record.label_run());
   }
   return exported;
 }

@@ -30,6 +30,9 @@ void CopyGuardState(const wire::Record& source, wire::Record& target);
 model::LabelRunLimits GetRunLimits(const model::ModelSettings& settings,
                                    const wire::Record& record);
 model::FeedLimit GetFeedLimit(const model::ModelSettings& settings, const wire::Record& record);
+// If `record` has learned rows but no balance, as after an upgrade, their longest run is unknown.
+// It then counts as so long that only the limit on runs applies, until it has decayed.
+model::FeedBalance GetFeedBalance(const model::ModelSettings& settings, const wire::Record& record);
 // The limit of model/feed_discount.h for the step after `record`. It has no burst_rows from cluster
 // version 5 on.
 model::FeedLimit GetDiscountLimit(const model::GuardSettings& settings, const wire::Record& record);
@@ -38,7 +41,7 @@ bool IsFieldSuspended(const model::GuardSettings& settings, const wire::Record& 
                       uint32_t required_index);
 wire::GuardReport MakeGuardReport(const model::ModelSettings& settings, const wire::Record& record);
 // The settings of a cluster that continues from `record`.
-model::GuardSettings ExportGuardSettings(const model::GuardSettings& settings,
+model::GuardSettings ExportGuardSettings(const model::ModelSettings& settings,
                                          const wire::Record& record);
 
 // Returns the guards after `request`, which is a SET_RUN_LIMITS, SUSPEND_REQUIRED_FIELDS or

@@ -18,6 +18,8 @@ using Request = wire::AdminRequest;
 
 constexpr size_t kMaxDescriptionBytes = 256;  // Retained actions must fit the consensus register.
 
+}  // namespace
+
 wire::Record MakeSnapshotRecord(const wire::Record& record) {
   wire::Record snapshot;
   snapshot.set_version(record.version());
@@ -28,8 +30,6 @@ wire::Record MakeSnapshotRecord(const wire::Record& record) {
   runtime::CopyGuardState(record, snapshot);
   return snapshot;
 }
-
-}  // namespace
 
 Administrator::Administrator(Parts parts, SnapshotOptions options, Duration repair_delay)
     : parts_(parts),

@@ -15,6 +15,9 @@
 
 namespace neurocut::training {
 
+// The fields of `record` that describe what the model has learned.
+wire::Record MakeSnapshotRecord(const wire::Record& record);
+
 // Decides the coordinator's admin actions. Each one, also a refused one, is committed between steps
 // as a record of its own, and nothing else changes the admin state. A resent request therefore gets
 // the outcome of its first commit.

@@ -3,14 +3,19 @@
 #include <algorithm>
 #include <array>
 
+#include "model/feed_rows.h"
 #include "model/sample_weights.h"
 #include "runtime/guards.h"
 
 namespace neurocut::training {
 namespace {
 
-model::LabelRowCounts GetRowCounts(const LoggedBatch& batch) {
-  return {batch.label_runs.negative_row_count(), batch.label_runs.positive_row_count()};
+constexpr double kMaxFileSurplusShare = 0.75;  // Of FeedLimit::burst_rows.
+
+model::LabelRowCounts GetRowCounts(const model::FeedLimit& limit, const LoggedBatch& batch) {
+  const wire::LabelRunSummary& runs = batch.label_runs;
+  return model::CountFeedRows(limit, {runs.negative_row_count(), runs.positive_row_count()},
+                              batch.header.row_count());
 }
 
 // Returns the run that `run` makes with the first rows of a batch.
@@ -48,12 +53,13 @@ wire::LabelRunSummary SummarizeLabels(std::string_view labels, std::span<const f
 LabelRunAdmission::LabelRunAdmission(const model::ModelSettings& settings, const wire::Record& base)
     : LabelRunAdmission(
           runtime::GetRunLimits(settings, base), runtime::ReadLabelRun(base.label_run()),
-          runtime::GetFeedLimit(settings, base), runtime::ReadFeedBalance(base.feed_balance())) {}
+          runtime::GetFeedLimit(settings, base), runtime::GetFeedBalance(settings, base)) {}
 
 bool LabelRunAdmission::IsNeverAdmitted(const LoggedBatch& batch) const {
   // A backlog is repaid only at the usual rate of the rarer label.
   const model::FeedBalance balance =
-      feed_balance_.has_backlog && feed_limit_.CountSurplusRows(GetRowCounts(batch)) > 0
+      feed_balance_.has_backlog &&
+              feed_limit_.CountSurplusRows(GetRowCounts(feed_limit_, batch)) > 0
           ? feed_balance_
           : model::MakeMaxFeedBalance();
   return !LabelRunAdmission(limits_, {}, feed_limit_, balance).CheckBatch(batch).ok();
@@ -62,18 +68,29 @@ bool LabelRunAdmission::IsNeverAdmitted(const LoggedBatch& batch) const {
 void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
   const wire::LabelRunSummary& runs = batch.label_runs;
   if (!batch.rejection.empty() || !runs.has_first_run()) return;
-  const bool rare_label = feed_limit_.label;
   const model::LabelRun joined_run = JoinFirstRun(run_, runs);
+  const bool is_checked = runs.is_complete() || batch.header.has_file_rows();
   // A run that still lasts may be a feed without the rarer label, so it is no evidence yet.
-  if (runs.has_last_run() || joined_run.label == rare_label || runs.is_complete()) {
-    for (const model::LabelRun run : {run_, joined_run}) {
-      if (run.label != rare_label) feed_balance_.AddCommonRun(run.row_count);
+  if (runs.has_last_run() || joined_run.label == feed_limit_.label || runs.is_complete()) {
+    const bool label = !feed_limit_.label;
+    uint64_t row_count = label ? runs.longest_positive_run() : runs.longest_negative_run();
+    // Nor is a run that has reached the limit, because a refusal has probably ended it.
+    const uint64_t next_row_count = run_.row_count + batch.header.row_count();
+    if (is_checked || run_.label != label || !ExceedsCommonRunLimit(next_row_count)) {
+      for (const model::LabelRun run : {run_, joined_run}) {
+        if (run.label == label) row_count = std::max(row_count, run.row_count);
+      }
     }
-    feed_balance_.AddCommonRun(rare_label ? runs.longest_negative_run()
-                                          : runs.longest_positive_run());
+    feed_balance_.AddCommonRun(row_count);
   }
-  feed_balance_.AddRows(feed_limit_, GetRowCounts(batch),
-                        runs.is_complete() || batch.header.has_file_rows());
+  feed_balance_.AddRows(feed_limit_, GetRowCounts(feed_limit_, batch), runs.is_complete());
+  // A file's wave may be of any size. Like a refused backlog, it must leave room for live frauds.
+  if (batch.header.has_file_rows()) {
+    const auto burst_rows =
+        static_cast<double>(std::max(feed_limit_.burst_rows, model::kMinFeedBurstRows));
+    feed_balance_.surplus_rows =
+        std::min(feed_balance_.surplus_rows, kMaxFileSurplusShare * burst_rows);
+  }
   run_ = runs.has_last_run() ? runtime::ReadLabelRun(runs.last_run()) : joined_run;
   // Other producers must not be refused for a run that was declared to be real.
   if (runs.is_complete()) run_ = {};
@@ -114,9 +131,15 @@ Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
   return batch.header.has_file_rows() ? OkStatus() : CheckFeedLimit(batch);
 }
 
+bool LabelRunAdmission::ExceedsCommonRunLimit(uint64_t row_count) const {
+  const uint64_t max_run =
+      feed_balance_.ComputeMaxCommonRun(feed_limit_, limits_[!feed_limit_.label]);
+  return max_run != 0 && row_count > max_run;
+}
+
 Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
   const bool rare_label = feed_limit_.label;
-  const model::LabelRowCounts row_counts = GetRowCounts(batch);
+  const model::LabelRowCounts row_counts = GetRowCounts(feed_limit_, batch);
   if (!feed_balance_.AdmitsRows(feed_limit_, row_counts)) {
     return MakeError(
         StatusCode::kAlreadyExists,
@@ -130,19 +153,20 @@ Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
         static_cast<uint64_t>(feed_balance_.CountAvailableRows(feed_limit_)), kDeclarationAdvice);
   }
   const model::LabelRun run = JoinFirstRun(run_, batch.label_runs);
-  const uint64_t max_run = feed_balance_.ComputeMaxCommonRun(feed_limit_, limits_[!rare_label]);
-  if (batch.label_runs.has_last_run() || run.label == rare_label || max_run == 0 ||
-      run.row_count <= max_run) {
+  if (batch.label_runs.has_last_run() || run.label == rare_label ||
+      !ExceedsCommonRunLimit(run.row_count)) {
     return OkStatus();
   }
   return MakeError(
       StatusCode::kAlreadyExists,
-      "with this batch the cluster would learn {2} {1} rows without a {0} one, where about {3:.0f} "
+      "with this batch the cluster would learn {2} {1} rows without a {0} one, where about "
+      "{3:.0f} "
       "are usual. If {0} labels are missing, that would bias every score; the limit is {4}, and "
       "nothing was applied. Send the {0} rows of that period, or lift the limit with `neurocut "
       "guards set --max-{1}-run 0` (admin action set_run_limits). {5}",
       model::kLabelNames[rare_label], model::kLabelNames[!rare_label], run.row_count,
-      static_cast<double>(run.row_count) * feed_limit_.GetUsualOdds(), max_run, kDeclarationAdvice);
+      static_cast<double>(run.row_count) * feed_limit_.GetUsualOdds(),
+      feed_balance_.ComputeMaxCommonRun(feed_limit_, limits_[!rare_label]), kDeclarationAdvice);
 }
 
 }  // namespace neurocut::training

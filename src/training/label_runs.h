@@ -47,6 +47,7 @@ class LabelRunAdmission {
   std::vector<size_t> FindExcessBatches(std::span<const LoggedBatch> batches) const;
 
  private:
+  bool ExceedsCommonRunLimit(uint64_t row_count) const;
   Status CheckFeedLimit(const LoggedBatch& batch) const;
 
   model::LabelRunLimits limits_{};

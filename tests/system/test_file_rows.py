@@ -85,7 +85,10 @@ def test_a_file_sorted_by_label_is_refused_or_shuffled(run_on_file):
     scores = [float(record["score"]) for record in parse_csv(run_on_file("score", text))]
     assert 0.05 / 2 < statistics.mean(scores) < 0.05 * 2
     other_text = text.replace("\nc", "\nd")
-    result = run_on_file("train", other_text, label="y", keep_order=True, assume="new")
+    options = {"label": "y", "keep_order": True, "assume": "new"}
+    # The cluster has now learned that positive rows are rare, and so limits their runs.
+    assert "--assume complete" in run_on_file("train", other_text, check=False, **options).stderr
+    result = run_on_file("train", other_text, "--assume=complete", **options)
     assert "Applied 5000" in result.stdout
 
 

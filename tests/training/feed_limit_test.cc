@@ -21,6 +21,7 @@ constexpr model::LabelRunLimits kRunLimits = {15'000, 150};
 
 LoggedBatch MakeBatch(const std::string& labels) {
   LoggedBatch batch{.label_runs = SummarizeLabels(labels)};
+  batch.header.set_row_count(labels.size());
   batch.header.set_last_sequence(0);  // A range has the same limits as any other batch.
   return batch;
 }
@@ -115,6 +116,31 @@ TEST_P(FeedLimitTest, StreamWithoutPositiveRowsStopsUntilTheyArrive) {
   EXPECT_EQ(SendEvents(20'000, 0.01, 100), OkStatus());
 }
 
+TEST_P(FeedLimitTest, RefusedRunDoesNotAdmitALongerOne) {
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_FALSE(SendEvents(60'000, 0, 100).ok());
+    EXPECT_LE(admission_.run().row_count, 4000);
+    EXPECT_EQ(SendBatch(MakeBatch(99, 1)), OkStatus());
+  }
+}
+
+TEST_P(FeedLimitTest, BacklogIsMeasuredInRowsWhateverTheirWeights) {
+  for (const size_t row_count : {1, 100}) {
+    LoggedBatch batch = MakeBatch(0, row_count);
+    batch.label_runs.set_positive_row_count(1000 * row_count);
+    EXPECT_EQ(SendBatch(batch).ok(), row_count == 1);
+  }
+  EXPECT_FALSE(admission_.feed_balance().has_backlog);
+}
+
+TEST_P(FeedLimitTest, BatchesOfFilesAddToTheSurplus) {
+  LoggedBatch batch = MakeBatch(0, 30);
+  batch.header.mutable_file_rows();
+  EXPECT_EQ(SendBatch(batch), OkStatus());
+  EXPECT_TRUE(admission_.feed_balance().has_backlog);
+  EXPECT_EQ(SendBatch(MakeBatch(0, 1)), OkStatus());
+}
+
 TEST_P(FeedLimitTest, DeclaredRowsPassAndCauseNoRefusalOfOthers) {
   for (LoggedBatch batch : {MakeBatch(0, 1000), MakeBatch(20'000, 0)}) {
     EXPECT_THAT(GetMessage(SendBatch(batch)), HasSubstr("\"complete\": true"));
@@ -151,9 +177,19 @@ TEST(DerivedLimitsTest, ModelWithoutLimitsGetsThemOncePositiveRowsAreKnownToBeRa
   EXPECT_EQ(runtime::GetRunLimits(settings, record)[1], 0);
   EXPECT_EQ(runtime::GetFeedLimit(settings, record).burst_rows, 20);
   EXPECT_EQ(runtime::GetDiscountLimit(settings.guards, record).burst_rows, 0);
+  EXPECT_EQ(runtime::ExportGuardSettings(settings, record).feed_limit.burst_rows, 20);
   request.set_feed_burst_rows(0);
   *record.mutable_guards() = runtime::ChangeGuards(settings, record, request).value();
   EXPECT_EQ(runtime::GetFeedLimit(settings, record).burst_rows, 0);
+}
+
+TEST(DerivedLimitsTest, HistoryWithoutABalanceMayHaveHadRunsUpToTheLimit) {
+  model::ModelSettings settings;
+  settings.guards = {.run_limits = kRunLimits, .feed_limit = kLimit};
+  wire::Record record;
+  EXPECT_LT(runtime::MakeGuardReport(settings, record).feed_max_common_run(), 4000);
+  record.set_applied_rows(1);
+  EXPECT_EQ(runtime::MakeGuardReport(settings, record).feed_max_common_run(), kRunLimits[0]);
 }
 
 TEST(DiscountLimitTest, ClusterVersion5EndsIt) {

@@ -159,8 +159,12 @@ Status CheckGuards(const model::GuardSettings& guards, const RowSpool& spool) {
     rows.labels.push_back(spool.GetLabel(row));
     if (spool.has_weights()) rows.weights.push_back(spool.GetWeight(row));
   }
-  Status status = CheckFileLabels(MakeLabelGuards(guards), rows,
-                                  [&](size_t row) { return spool.FormatLines({row}); });
+  LabelGuards label_guards = MakeLabelGuards(guards);
+  // A recent file ends without positive rows, whose labels are still to come. That lowers no score
+  // that is served.
+  label_guards.feed_max_common_run = 0;
+  Status status =
+      CheckFileLabels(label_guards, rows, [&](size_t row) { return spool.FormatLines({row}); });
   if (status.ok()) return status;
   return MakeError(status.code(),
                    "to evaluate this file, change the limit in the model's [guards]. "

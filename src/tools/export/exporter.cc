@@ -124,7 +124,7 @@ StatusOr<model::ModelFile> WriteAppliedBatchTable(const wire::ExportReply& start
   const wire::Record& record = start.record();
   settings = runtime::ReplaceRates(std::move(settings), record.rates());
   runtime::ApplyAddedFields(record.added_fields(), settings);
-  settings.guards = runtime::ExportGuardSettings(settings.guards, record);
+  settings.guards = runtime::ExportGuardSettings(settings, record);
   ReduceAdminState(table);
   auto idempotency_records =
       CopyArray<replication::AppliedBatchTable::IdempotencyRecord>(table.idempotency_records());

@@ -191,14 +191,19 @@ Status IngestLoop::SendBatches(TimePoint now) {
     ASSIGN_OR_RETURN(const bool has_all_fields, UpdateFields(now));
     if (!has_all_fields) return OkStatus();
   }
-  for (auto& [index, feed] : feeds_) {
+  std::vector<StreamBatch> batches;
+  for (PartitionFeed& feed : feeds_ | std::views::values) {
     while (std::optional<StreamBatch> batch = feed.TakeUnsentBatch(now)) {
-      const std::string producer_id =
-          parts_.context.record.GetProducerId(index, batch->segment.generation);
-      parts_.batch_client.EnqueuePost("/v1/train",
-                                      batch->MakeRequestBody(producer_id, parts_.context.options));
-      in_flight_batches_.push_back(*std::move(batch));
+      batches.push_back(*std::move(batch));
     }
+  }
+  DeclareConcentratedBatches(batches);
+  for (StreamBatch& batch : batches) {
+    const std::string producer_id =
+        parts_.context.record.GetProducerId(batch.partition_index, batch.segment.generation);
+    parts_.batch_client.EnqueuePost("/v1/train",
+                                    batch.MakeRequestBody(producer_id, parts_.context.options));
+    in_flight_batches_.push_back(std::move(batch));
   }
   return OkStatus();
 }

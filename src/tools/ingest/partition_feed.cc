@@ -314,6 +314,13 @@ Status PartitionFeed::HandleOutcome(StreamBatch batch, const Status& outcome, bo
     DelayBatch(std::move(batch), outcome);
     return OkStatus();
   }
+  // A gateway without cluster version 5 lacks that key, so this 400 says nothing of the rows.
+  if (absl::IsInvalidArgument(outcome) &&
+      GetMessage(outcome).ends_with(R"(unknown key "complete")")) {
+    batch.is_complete = false;
+    DelayBatch(std::move(batch), AddContext(outcome, "upgrade the gateways"));
+    return OkStatus();
+  }
   if (GetErrorName(outcome) == kLabelRunExceeded) {
     const OffsetRange offsets = batch.segment.offsets;
     StopAt(offsets.begin,

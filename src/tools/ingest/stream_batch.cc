@@ -9,8 +9,27 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "model/feed_limit.h"
 
 namespace neurocut::tools::ingest {
+namespace {
+
+// For the strictest feed limit on positive rows.
+double CountSurplusRows(const StreamBatch& batch) {
+  std::array<double, 2> weights{};
+  for (const StreamRow& row : batch.rows) weights[row.transaction.label] += row.transaction.weight;
+  return model::FeedLimit{.interval_rows = model::kMaxFeedLimitRows}.CountSurplusRows(
+      {static_cast<uint64_t>(weights[0]), static_cast<uint64_t>(weights[1])});
+}
+
+}  // namespace
+
+void DeclareConcentratedBatches(std::span<StreamBatch> batches) {
+  double surplus_rows = 0;
+  for (const StreamBatch& batch : batches) surplus_rows += CountSurplusRows(batch);
+  if (surplus_rows > 0) return;
+  for (StreamBatch& batch : batches) batch.is_complete |= CountSurplusRows(batch) > 0;
+}
 
 std::string StreamBatch::MakeRequestBody(const std::string& producer_id,
                                          const IngestOptions& options) const {
@@ -24,7 +43,7 @@ std::string StreamBatch::MakeRequestBody(const std::string& producer_id,
     metadata += options.table.weight_column.substr(0, kMaxStoredWeightFieldBytes);
     body += fmt::format(R"("producer_metadata":"{}",)", absl::BytesToHexString(metadata));
   }
-  if (options.are_rows_complete) body += R"("complete":true,)";
+  if (is_complete || options.are_rows_complete) body += R"("complete":true,)";
   body += R"("transactions":[)";
   std::string labels = R"(],"labels":[)";
   size_t size = body.size() + labels.size() + 2;
@@ -49,6 +68,7 @@ StreamBatch StreamBatch::SplitOffSecondHalf() {
   NEUROCUT_CHECK(rows.size() >= 2);
   const auto middle = rows.begin() + rows.size() / 2;
   StreamBatch second{partition_index, segment, no_rollback_after, read_mark};
+  second.is_complete = is_complete;
   segment.offsets.end = second.segment.offsets.begin = middle->message.offset();
   second.rows.assign(std::move_iterator(middle), std::move_iterator(rows.end()));
   rows.erase(middle, rows.end());

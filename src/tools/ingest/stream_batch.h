@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,12 @@ struct StreamBatch {
   uint64_t empty_message_count = 0;
   uint64_t skipped_offset_count = 0;
   bool is_resent = false;
+  bool is_complete = false;  // See DeclareConcentratedBatches.
 };
+
+// In a topic that is keyed by terminal, a small attack is most of one partition's rows. The cluster
+// judges each batch alone, so this sets is_complete on a batch whose share of positive rows is that
+// of a backlog, unless the share of all `batches`, which are concurrent, is that too.
+void DeclareConcentratedBatches(std::span<StreamBatch> batches);
 
 }  // namespace neurocut::tools::ingest

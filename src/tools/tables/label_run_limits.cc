@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/feed_rows.h"
 #include "model/sample_weights.h"
 #include "tools/client/blocking_client.h"
 #include "tools/client/json_response.h"
@@ -21,12 +22,13 @@ constexpr uint64_t kRecoveryRowsPerRunRow = 10;
 constexpr uint64_t kMinRecoveryRunCount = 20;
 
 constexpr std::string_view kDeclarationAdvice =
-    "If these rows are the complete traffic, pass --assume complete";
+    "If these rows are the complete traffic, pass --assume complete to `neurocut train`";
 
 Status CheckRareLabelShare(const LabelGuards& guards, const FileLabels& rows,
                            RowDescriber describe_row) {
   const model::FeedLimit& limit = guards.feed_limit;
-  const model::LabelRowCounts row_counts = model::CountWeightedRows(rows.labels, rows.weights);
+  const model::LabelRowCounts row_counts = model::CountFeedRows(
+      limit, model::CountWeightedRows(rows.labels, rows.weights), rows.labels.size());
   const uint64_t rare_count = row_counts[limit.label];
   const uint64_t common_count = row_counts[!limit.label];
   // Like a sample for a review. Rows with event times count as the traffic of their period.
@@ -49,6 +51,40 @@ Status CheckRareLabelShare(const LabelGuards& guards, const FileLabels& rows,
       model::kLabelNames[limit.label], rare_count, rare_count + common_count, describe_row(0),
       describe_row(rows.labels.size() - 1), guards.feed_available_rows,
       rows.weights.empty() ? "" : ", counted by weight", kDeclarationAdvice);
+}
+
+// The rows before and after a backlog would hide its share. Rows with event times are in the order
+// of the events, so such a stretch of them is a real wave.
+Status CheckRareLabelStretches(const LabelGuards& guards, const FileLabels& rows,
+                               RowDescriber describe_row) {
+  if (rows.has_event_times) return OkStatus();
+  const model::FeedLimit& limit = guards.feed_limit;
+  const uint64_t max_surplus_rows =
+      std::max({model::kRareLabelRunLimit, guards.run_limits[limit.label], limit.burst_rows});
+  model::LabelRowCounts row_counts{};
+  for (size_t begin = 0, index = 0; index < rows.labels.size(); ++index) {
+    const bool label = rows.labels[index];
+    // A sampled row of the common label stands for as many rows as its weight.
+    row_counts[label] +=
+        label == limit.label
+            ? 1
+            : std::max<uint64_t>(
+                  1, static_cast<uint64_t>(model::GetSampleWeight(rows.weights, index)));
+    const double surplus_rows = limit.CountSurplusRows(row_counts);
+    if (surplus_rows <= 0) {
+      row_counts = {};
+      begin = index + 1;
+    } else if (surplus_rows > static_cast<double>(max_surplus_rows)) {
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "{1} of the {2} rows from {3} to {4} are {0}, like a backlog, which would bias every "
+          "score. Put all rows of the period into one file, in time order or with --shuffle, or "
+          "lift the limit with `neurocut guards set --feed-burst-rows 0`. {5}",
+          model::kLabelNames[limit.label], row_counts[limit.label], index + 1 - begin,
+          describe_row(begin), describe_row(index), kDeclarationAdvice);
+    }
+  }
+  return OkStatus();
 }
 
 // An earlier run of the common label ends with a rarer row, which shows that those still arrive.
@@ -141,13 +177,9 @@ model::FeedLimit LabelRunProfile::DeriveFeedLimit() const {
   if (weight_sums_[label] == 0) return {};
   // A run beyond the derived limit on runs is a group, not a burst.
   const uint64_t longest_row_count = longest_run_row_counts_[label];
-  const uint64_t burst_row_count = std::max(
+  const uint64_t burst_rows = std::max(
       model::kMinFeedBurstRows,
       longest_row_count <= DeriveLimits()[label] ? kFeedBurstMargin * longest_row_count : 0);
-  // The feed limit counts rows by their weights.
-  const double mean_weight = weight_sums_[label] / static_cast<double>(row_counts_[label]);
-  const auto burst_rows =
-      static_cast<uint64_t>(static_cast<double>(burst_row_count) * std::max(1.0, mean_weight));
   const auto interval_rows = static_cast<uint64_t>(
       std::min<double>(model::kRowsPerFeedInterval * weight_sums_[!label] / weight_sums_[label],
                        model::kMaxFeedLimitRows));
@@ -208,6 +240,7 @@ Status CheckFileLabels(const LabelGuards& guards, const FileLabels& rows,
   RETURN_IF_ERROR(CheckLabelRuns(guards.run_limits, guards.run, rows.labels, describe_row));
   if (guards.feed_limit.burst_rows == 0 || rows.labels.empty()) return OkStatus();
   RETURN_IF_ERROR(CheckRareLabelShare(guards, rows, describe_row));
+  RETURN_IF_ERROR(CheckRareLabelStretches(guards, rows, describe_row));
   return CheckLastCommonRun(guards, rows.labels, describe_row);
 }
 

@@ -101,7 +101,7 @@ TEST(LabelRunLimitsTest, ClassWeightsDoNotChangeTheRarerLabel) {
     profile.AddRow(label, label ? 200 : 1);
   }
   EXPECT_EQ(profile.DeriveLimits(), (model::LabelRunLimits{15'000, 150}));
-  EXPECT_EQ(profile.DeriveFeedLimit(), (model::FeedLimit{true, 20 * 200, 2}));
+  EXPECT_EQ(profile.DeriveFeedLimit(), (model::FeedLimit{true, 20, 2}));
 }
 
 TEST(LabelRunLimitsTest, FileIsJudgedAsAWhole) {
@@ -122,6 +122,12 @@ TEST(LabelRunLimitsTest, FileIsJudgedAsAWhole) {
   EXPECT_FALSE(is_admitted(2, 5, 100, true));
   EXPECT_TRUE(is_admitted(10'000, 1, 2, false));
   EXPECT_FALSE(is_admitted(10'000, 0, 1, true));
+  FileLabels rows;
+  for (int index = 0; index < 6000; ++index) {
+    rows.labels.push_back(index < 5000 ? index % 100 == 0 : index % 10 != 0);
+  }
+  EXPECT_THAT(GetMessage(CheckFileLabels(guards, rows, [](size_t) { return std::string(); })),
+              HasSubstr("like a backlog"));
 }
 
 TEST(LabelRunLimitsTest, OneLabelGivesNoLimits) {
