@@ -23,4 +23,4 @@ The model follows its latest rows. `train` sent rows as given, even with `--time
 - **Repeated ids.** A batch also marks the skipped rows around it as handled. If the file that sends such a row came later, a kill between the two would lose it. So files are ordered by their latest time before ids are compared,
   and a batch follows every batch whose rows it skips. A barrier between whole files was the first plan; one shared row would then have put part files out of order.
 - **One digest.** A step limit holds for each producer, so batches of two files in flight could share a step by timing. The sender waits at each change of file. Part files thus lose the rows that are sent ahead.
-- **Not covered.** A later command with older rows, such as a backfill, is still learned last. Files with the same first row are sent one after another. Files of one label each are still refused, since no batch mixes files.
+- **Not covered.** A later command with older rows, such as a backfill, is still learned last. Files with the same first row are sent one after another. A file of the rarer label alone is still refused, since no batch mixes files.

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "api/json_request_parser.h"
@@ -40,9 +41,24 @@ Status ScoreRows(BlockingClient& client, const model::RowBatch& batch) {
   return client.Post("/v1/score", body + "}").status();
 }
 
+// Whether `batches` merge several files, so that a group with `label` is no longer one.
+bool IsGroupDivided(const RowSpool& spool, bool label, std::span<const ScheduledBatch> batches) {
+  if (std::ranges::is_sorted(batches, {}, &ScheduledBatch::file)) return false;
+  LabelOrderChecker checker;
+  std::array<uint64_t, 2> row_counts{};  // By label.
+  for (const ScheduledBatch& batch : batches) {
+    for (const uint64_t row : batch.rows()) {
+      checker.AddRow(spool.GetLabel(row), row);
+      ++row_counts[spool.GetLabel(row)];
+    }
+  }
+  return row_counts[label] > row_counts[!label] && !checker.FindGroup();
+}
+
 }  // namespace
 
-Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan) {
+Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan,
+                      std::span<const ScheduledBatch> batches) {
   const auto has_new_rows = [](const FilePlan& file) { return !file.new_rows.empty(); };
   if (std::ranges::count_if(plan.files, has_new_rows) < 2) return OkStatus();
   LabelOrderChecker checker;  // Its line numbers are indices in `spool`.
@@ -55,7 +71,7 @@ Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan) {
     }
   }
   const std::optional<LabelOrderChecker::Run> run = checker.FindGroup();
-  if (!run) return OkStatus();
+  if (!run || IsGroupDivided(spool, run->label, batches)) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,
                    "the files are grouped by label, which would bias every score: the {} rows from "
                    "{} to {} are all {}. Put both labels into one file, in time order or with "

@@ -6,14 +6,17 @@
 
 #include "tools/client/blocking_client.h"
 #include "tools/client/model_description.h"
+#include "tools/file_training/batch_schedule.h"
 #include "tools/file_training/row_spool.h"
 #include "tools/file_training/send_plan.h"
 
 namespace neurocut::tools {
 
-// Fails if several files have new rows, and their concatenation is grouped by label. No batch
-// mixes files.
-Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan);
+// Fails if several files have new rows, and their concatenation is grouped by label. A group of the
+// more common label passes if the order of `batches` divides it. No batch mixes files, so a file of
+// the rarer label always leaves groups.
+Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan,
+                      std::span<const ScheduledBatch> batches);
 
 // Fails if `file`, in the order in which `plan` sends it, is grouped by label.
 Status CheckRowOrder(const RowSpool& spool, const SpooledFile& file, const FilePlan& plan);

@@ -55,7 +55,7 @@ class Trainer {
       Status status = plan.status();
       if (plan.ok()) {
         ASSIGN_OR_RETURN(const std::vector<ScheduledBatch> batches, ScheduleFileBatches(*plan));
-        RETURN_IF_ERROR(CheckNewRows(*plan));
+        RETURN_IF_ERROR(CheckNewRows(*plan, batches));
         RETURN_IF_ERROR(CheckLabels(batches));
         if (conflict_count == 0) std::ranges::for_each(plan->notes, options_.on_note);
         status = SendFiles(*plan, batches, searched_version);
@@ -89,8 +89,12 @@ class Trainer {
     return ScheduleBatches(spool_, plan, batch_options, IsSortedByTime(spool_, options_));
   }
 
-  Status CheckNewRows(const SendPlan& plan) {
-    if (options_.table.row_order != RowOrder::kFile) RETURN_IF_ERROR(CheckFileOrder(spool_, plan));
+  Status CheckNewRows(const SendPlan& plan, std::span<const ScheduledBatch> batches) {
+    // Complete traffic in time order has only the groups that have really happened.
+    const bool is_sorted = IsSortedByTime(spool_, options_);
+    const bool checks_groups = options_.table.row_order != RowOrder::kFile &&
+                               !(is_sorted && statements_.are_rows_complete);
+    if (checks_groups) RETURN_IF_ERROR(CheckFileOrder(spool_, plan, batches));
     for (size_t index = 0; index < plan.files.size(); ++index) {
       const SpooledFile& file = spool_.files()[index];
       const std::vector<uint64_t>& rows = plan.files[index].new_rows;
@@ -99,8 +103,7 @@ class Trainer {
       if (options_.table.row_order == RowOrder::kShuffled) {
         status.Update(CheckShuffledRows(spool_, file, rows));
       }
-      if (IsSortedByTime(spool_, options_))
-        status.Update(CheckRowOrder(spool_, file, plan.files[index]));
+      if (is_sorted && checks_groups) status.Update(CheckRowOrder(spool_, file, plan.files[index]));
       RETURN_IF_ERROR(plan.files.size() > 1 ? AddContext(status, file.path) : status);
       // This counts as score traffic, so it is done only for a limit that ordinary rows may reach.
       if (model_.max_visits_per_row < model::ModelSettings().max_visits_per_row) {

@@ -125,6 +125,20 @@ TEST_F(TimeOrderTest, GroupsOfOneLabelAreJudgedAfterTheSort) {
   for (Event& event : rows) event.time += event.label ? 1000 : 0;
   EXPECT_THAT(GetRefusal("b.csv", rows, with_times),
               HasSubstr("in time order: the file is grouped by label"));
+  EXPECT_EQ(Train("b.csv", rows, {.table = table, .statements = {"complete"}}), OkStatus());
+}
+
+TEST_F(TimeOrderTest, ChannelWithoutFraudPassesButAFileOfFraudsDoesNot) {
+  const auto train_parts = [&](auto is_second) {
+    std::array<Events, 2> parts;
+    for (const Event& event : events) parts[is_second(event)].push_back(event);
+    return TrainPaths({WriteFile("a.csv", parts[0]), WriteFile("b.csv", parts[1])}, with_both)
+        .status();
+  };
+  EXPECT_THAT(train_parts([](const Event& event) { return event.label; }),
+              api::IsError(kInvalidArgument, "files are grouped by label"));
+  EXPECT_EQ(train_parts([](const Event& event) { return event.customer % 3 == 1; }), OkStatus());
+  ExpectOnlyLearned(events);
 }
 
 // With other values, a run that a cluster has stored would be misread.
