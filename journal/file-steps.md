@@ -113,6 +113,8 @@ Single runs, before and after. The last three tables were generated after the ru
 
 In those three runs `e6a0ecc` took 9.8, 10.4 and 10.6 s, and Vowpal Wabbit 0.8, 0.7 and 0.8 s. Reading the file takes 0.3 s, which the printed time now includes.
 
+These steps were [removed again](bug-growing-steps-lose-accuracy.md): labels alone do not show a drift.
+
 ## The remaining gap
 
 With rows sent ahead, about 4 ms remain between two steps, mostly in etcd. The sales reports' 158 steps take 0.7 s even with a

@@ -24,3 +24,14 @@ The model follows its latest rows. `train` sent rows as given, even with `--time
   and a batch follows every batch whose rows it skips. A barrier between whole files was the first plan; one shared row would then have put part files out of order.
 - **One digest.** A step limit holds for each producer, so batches of two files in flight could share a step by timing. The sender waits at each change of file. Part files thus lose the rows that are sent ahead.
 - **Not covered.** A later command with older rows, such as a backfill, is still learned last. Files with the same first row are sent one after another. A file of the rarer label alone is still refused, since no batch mixes files.
+
+## Measurements
+
+On 30 generated days with moving attacks, a newest-first export and daily files in shell order now flag as many of the next day's frauds as the sorted file: 88 of 109, 74 of 98 and 87 of 101 in three seeds.
+
+Seconds for 200,000 of the handbook's payments with ids and times, in three alternating runs on 4 cores of an overloaded machine:
+
+| Input | `622ba7d2` | `04f058ff` | Log loss of all rows |
+|---|---|---|---|
+| Newest first | 12.1, 10.3, 12.7 | 12.6, 11.1, 14.1 | 0.0085; 0.0083 |
+| Four interleaved parts | 21.5, 19.1, 20.1 | 30.7, 31.8, 24.9 | 0.0096; 0.0084 |
