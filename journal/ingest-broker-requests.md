@@ -42,3 +42,17 @@ without a lost connection, while the cursor's queue is full or during a shorter 
 
 Kafka's sources confirm two assumptions that the scripted broker does not test. A new leader answers `LEADER_NOT_AVAILABLE` to an offset request until its high watermark has caught up, so a clean election does not look
 like a truncation. The cleaner removes a keyed message only for a later one with its key, or as an expired tombstone.
+
+## Cost
+
+`bench/ingest/measure_ingest.py --discard --servers 1`, three alternating runs on four cores of a machine with a load average of 80 to 230. The new build also has the query of the model's fields before each step.
+
+| Options | 622ba7d2 | Now |
+|---|---|---|
+| `--rows 20000` | 0.4 to 0.6 s | 0.7 s |
+| `--rows 1000000` | 5.9 to 6.8 s | 6.0 to 7.1 s |
+| The same at the highest load | 8.5 to 9.2 s | 10.6 to 11.5 s |
+| That with `--partitions 100` | 18.5 to 20.5 s, 1.1 GB | 22.6 to 25.2 s, 1.2 to 1.5 GB |
+| `--rows 500000 --labels 20000` | 8.2 to 9.0 s | 9.1 to 10.7 s |
+
+Each partition has up to three threads that mostly sleep. More than 100 partitions in one process were not tried.
