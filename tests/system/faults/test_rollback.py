@@ -59,6 +59,8 @@ def test_poisoned_model_is_rolled_back_while_nodes_are_killed(create_scenario, t
     expected = gateway.score_rows(PROBE_ROWS)
     cluster.run_client("snapshot", "create")
     earlier_counts = wait_until(lambda: fetch_label_counts(gateway), "a coordinator reports")
+    # The derived guards would refuse so gross a feed.
+    cluster.run_client("guards", "set", max_positive_run=0, feed_burst_rows=0)
     cluster.run_client("training", "resume")
 
     poison = scenario.start_load(**feed, positive="0", score_rate=0)
