@@ -1,6 +1,8 @@
 """Strict expected failures for the bugs of docs/known-issues.md."""
 
 import contextlib
+import os
+import random
 import shutil
 import subprocess
 import tempfile
@@ -37,6 +39,14 @@ def private_network(resources):
     require_namespaces()
     resources.enter_context(enter_new_namespace())
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+@pytest.fixture
+def three_cores(resources):
+    """Pins the test and its processes, for a bug whose frequency may depend on the core count."""
+    cores = os.sched_getaffinity(0)
+    resources.callback(os.sched_setaffinity, 0, cores)
+    os.sched_setaffinity(0, random.Random(os.getpid()).sample(sorted(cores), min(3, len(cores))))
 
 
 @pytest.fixture

@@ -1,0 +1,226 @@
+"""Valid traffic that delays or fails other requests."""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import json
+import random
+import resource
+import statistics
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness.workload import BENCH_MODEL, PAYMENT_MODEL, make_batch
+from known_issue import WIDE_MODEL, check_promise, known_issue, make_wide_batch
+from pipelining import encode_request, open_connection, read_status_code
+
+pytestmark = known_issue
+
+# The rows are costly enough that the server, and not the gateway or the client, limits the rate.
+COSTLY_MODEL = BENCH_MODEL.replace("5_000", "100_000") + "fan_out = 600\n"
+
+
+def make_rows(field_count, row_count):
+    generator = random.Random(1)
+    return [
+        {f"f{index:02}": generator.randrange(1000) for index in range(field_count)}
+        for _ in range(row_count)
+    ]
+
+
+def encode_scores(request_count):
+    rows = make_rows(48, request_count)
+    return [encode_request("/v1/score", {"transactions": [row]}) for row in rows]
+
+
+@pytest.mark.usefixtures("three_cores")
+def test_pipelined_burst_does_not_delay_another_connection(start_cluster):
+    gateway = start_cluster(COSTLY_MODEL).get_gateway()
+    requests = encode_scores(2000)
+
+    async def send_score_during_burst():
+        """Returns whether the other connection's score is served within 0.1 s."""
+        async with open_connection(gateway) as burst, open_connection(gateway) as other:
+            burst[1].write(b"".join(requests))
+            for _ in range(20):
+                await read_status_code(burst[0])
+            start_time = time.monotonic()
+            other[1].write(requests[0])
+            status_code = await read_status_code(other[0])
+            seconds = time.monotonic() - start_time
+            for _ in requests[20:]:
+                await read_status_code(burst[0])
+        return status_code == 200 and seconds < 0.1
+
+    late_count = 0
+    for round_index in range(40):
+        time.sleep(1)
+        late_count += not asyncio.run(send_score_during_burst())
+        check_promise(
+            late_count < 3, f"{late_count} of {round_index + 1} scores failed or were late"
+        )
+
+
+@pytest.mark.usefixtures("three_cores")
+def test_pipelined_batches_that_commit_out_of_order_get_no_504(start_cluster):
+    """Two batches with max_step_rows take two steps, and the plain one behind them joins the first.
+
+    Large batches of another producer make each step long, as on many machines.
+    """
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    model_text = PAYMENT_MODEL.replace("5_000", "200_000") + "fan_out = 160\n"
+    cluster = start_cluster(model_text, servers=4, replicas=2, gateways=2)
+    gateways = [cluster.get_gateway(index) for index in range(2)]
+    connection_count = 2000
+    status_counts = collections.Counter()
+    deadline = time.monotonic() + 60
+
+    async def send_large_batches():
+        batch = make_batch(0, 10_000, "large")
+        async with open_connection(gateways[0]) as (reader, writer):
+            for sequence in itertools.count():
+                writer.write(encode_request("/v1/train", batch | {"sequence": sequence}))
+                await read_status_code(reader)
+
+    async def send_small_batches(index):
+        await asyncio.sleep(index / connection_count)
+        async with open_connection(gateways[index % 2]) as (reader, writer):
+            for sequence in itertools.count(step=2):
+                if status_counts[504] or time.monotonic() > deadline:
+                    return
+                batches = [
+                    make_batch(sequence + offset, 1, f"paced-{index}") | {"max_step_rows": 1}
+                    for offset in range(2)
+                ]
+                batches.append(make_batch(sequence // 2, 1, f"plain-{index}"))
+                bodies = (batch | {"complete": True} for batch in batches)
+                writer.write(b"".join(encode_request("/v1/train", body) for body in bodies))
+                status_counts.update([await read_status_code(reader) for _ in batches])
+
+    async def send_load():
+        large_task = asyncio.create_task(send_large_batches())
+        await asyncio.gather(*map(send_small_batches, range(connection_count)))
+        large_task.cancel()
+
+    asyncio.run(send_load())
+    check_promise(not status_counts[504], f"the status counts are {dict(status_counts)}")
+
+
+@pytest.mark.manual
+def test_wide_batch_does_not_stop_scores(start_cluster):
+    """With a cross for each pair of 80 fields, 10,000 rows have 32 million inputs, in 10 MB."""
+    rows = make_rows(80, 10_000)
+    pairs = itertools.combinations(rows[0], 2)
+    crosses = ", ".join(f"{{fields = {json.dumps(pair)}, weight = 0.1}}" for pair in pairs)
+    model_text = (
+        f"[features]\ncategorical = {list(rows[0])}\nlinear_inputs = 1_000_000\n"
+        f"crosses = [{crosses}]\n[network]\nneurons = 1_100_000\nlayer_shares = [1]\n"
+    )
+    gateway = start_cluster(model_text, servers=2, replicas=2, gateway_threads=None).get_gateway()
+    labels = [int(index % 10 == 0) for index in range(len(rows))]
+    with ThreadPoolExecutor(1) as pool:
+        for sequence in range(3):
+            batch = {"producer_id": "backfill", "sequence": sequence, "labels": labels}
+            request = pool.submit(gateway.send_request, "/v1/train", batch | {"transactions": rows})
+            while not request.done():
+                start_time = time.monotonic()
+                response = gateway.send_request("/v1/score", {"transactions": rows[:1]})
+                seconds = time.monotonic() - start_time
+                check_promise(
+                    response.status_code == 200 and seconds < 1,
+                    f"a score got {response.status_code} after {seconds:.1f} s",
+                )
+                time.sleep(0.05)
+
+
+async def measure_capacity(gateway, requests, duration_seconds):
+    """Returns the scores a second with 64 requests in flight."""
+    deadline = time.monotonic() + duration_seconds
+
+    async def count_scores(index):
+        score_count, pending_requests = 0, itertools.cycle(requests[index::8])
+        async with open_connection(gateway) as (reader, writer):
+            writer.write(b"".join(itertools.islice(pending_requests, 8)))
+            while time.monotonic() < deadline:
+                score_count += await read_status_code(reader) == 200
+                writer.write(next(pending_requests))
+        return score_count
+
+    return sum(await asyncio.gather(*map(count_scores, range(8)))) / duration_seconds
+
+
+async def send_periodic_load(gateway, requests, rates):
+    """Sends each of `rates` for 40 ms, in one burst. Returns each request's latency, in order."""
+    interval_seconds, latencies, start_time = 0.04, [], time.monotonic()
+
+    async def send_share(index):
+        pending_requests = itertools.cycle(requests[index::8])
+        counts = itertools.accumulate(rate * interval_seconds / 8 for rate in rates)
+        counts = [0, *map(int, counts)]
+        send_times = collections.deque()
+        async with open_connection(gateway) as (reader, writer):
+
+            async def read_responses():
+                for _ in range(counts[-1]):
+                    await read_status_code(reader)
+                    send_time = send_times.popleft()
+                    latencies.append((send_time, time.monotonic() - send_time))
+
+            task = asyncio.create_task(read_responses())
+            for tick, (sent_count, due_count) in enumerate(itertools.pairwise(counts)):
+                await asyncio.sleep(start_time + tick * interval_seconds - time.monotonic())
+                send_times.extend([time.monotonic()] * (due_count - sent_count))
+                writer.write(b"".join(itertools.islice(pending_requests, due_count - sent_count)))
+            await task
+
+    await asyncio.gather(*map(send_share, range(8)))
+    return [latency for _, latency in sorted(latencies)]
+
+
+@pytest.mark.manual
+def test_overload_in_periodic_bursts_is_refused_early(start_cluster):
+    """Needs idle cores: only a load between 1 and 1.8 times the measured capacity shows the bug."""
+    gateway = start_cluster(COSTLY_MODEL, gateway_threads=None).get_gateway()
+    requests = encode_scores(5000)
+    asyncio.run(measure_capacity(gateway, requests, 1))
+    capacity = asyncio.run(measure_capacity(gateway, requests, 4))
+    time.sleep(6)
+    rates = [0.45 * capacity] * 125 + [1.35 * capacity] * 500
+    latencies = asyncio.run(send_periodic_load(gateway, requests, rates))
+    median_seconds = statistics.median(latencies[len(latencies) // 2 :])
+    check_promise(median_seconds < 0.2, f"the median response takes {median_seconds:.2f} s")
+
+
+@pytest.mark.manual
+def test_slow_replica_does_not_get_a_valid_batch_413(configure_cluster):
+    """The batch's gradients exceed the memory budget of one server, but not that of both."""
+    cluster = configure_cluster(model_text=WIDE_MODEL)
+    cluster.start()
+    gateway = cluster.get_gateway()
+    sequences = itertools.count()
+
+    def train_small_batches(duration_seconds):
+        deadline = time.monotonic() + duration_seconds
+        while time.monotonic() < deadline:
+            gateway.train_batch(make_wide_batch("live", next(sequences), 64, 10))
+
+    def throttle_server(stop_event):
+        while not stop_event.wait(0.02):
+            with cluster.pause_nodes("server-1", min_seconds=0.04):
+                pass
+
+    train_small_batches(2)
+    for index in range(5):
+        batch = make_wide_batch(f"backfill-{index}", 0, 170, 1000)
+        with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+            pool.submit(throttle_server, stop_event := threading.Event())
+            stack.callback(stop_event.set)
+            train_small_batches(5)
+            response = gateway.send_request("/v1/train", batch)
+        if response.status_code == 413:
+            train_small_batches(11)
+            gateway.train_batch(batch)
+        check_promise(response.status_code != 413, f"only the resend succeeded: {response.text}")

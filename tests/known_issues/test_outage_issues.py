@@ -1,0 +1,249 @@
+"""Faults after which service, checkpoints or exports stop."""
+
+import itertools
+import random
+import re
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness.namespaces import NamespaceCluster
+from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.workload import BENCH_MODEL, PAYMENT_MODEL, make_batch
+from known_issue import (
+    check_promise,
+    is_scoring,
+    known_issue,
+    needs_root,
+    poll_condition,
+    start_client,
+)
+
+pytestmark = known_issue
+
+
+def force_election(cluster):
+    """Pauses the coordinator until another controller has taken over."""
+    report = cluster.fetch_report()
+    with cluster.pause_processes([cluster.processes[report["coordinator"]].pid]):
+        wait_until(lambda: cluster.fetch_report()["epoch"] > report["epoch"], "the epoch rises")
+
+
+def test_restarted_controller_beside_a_down_one_restores_service(configure_cluster):
+    cluster = configure_cluster()
+    cluster.start()
+    gateway = cluster.get_gateway()
+    cluster.kill_nodes("controller-2")
+    gateway.train_batch(make_batch(0))
+    cluster.stop_node("controller-1", signal.SIGTERM)
+    wait_until(lambda: not is_scoring(gateway), "scores are refused")
+    cluster.start_nodes("controller-1")
+    check_promise(
+        poll_condition(lambda: is_scoring(gateway), 20),
+        "2 of 3 controllers have run for 20 s with intact disks, and no score is served",
+    )
+
+
+@needs_root
+def test_scores_are_served_while_one_of_two_zones_stays_down(configure_cluster, resources):
+    """Controller disks with 300 kB of free space shorten the run."""
+    cluster = configure_cluster(
+        model_text=PAYMENT_MODEL + "fan_out = 10\ndense_neurons = 4\n", checkpoint_interval_ms=500
+    )
+    disks = [cluster.get_data_directory(name) for name in cluster.list_names("controller")]
+    for disk in disks:
+        disk.mkdir(parents=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", disk], check=True)
+        resources.callback(subprocess.run, ["umount", "--lazy", disk], check=True)
+    cluster.start()
+    gateway = cluster.get_gateway()
+    gateway.train_batch(make_batch(0))
+    cluster.wait_for_checkpoint()
+    for disk in disks:
+        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 300_000))
+    cluster.kill_nodes("server-1")
+    deadline = time.monotonic() + 2 * TIMEOUT_SECONDS
+    sequence = 1
+    while time.monotonic() < deadline:
+        sequence += gateway.send_request("/v1/train", make_batch(sequence, 1000)).status_code == 200
+        check_promise(
+            poll_condition(lambda: is_scoring(gateway), 10),
+            f"no score for 10 s: {gateway.fetch_json('/v1/status')['detail']}",
+        )
+        time.sleep(0.1)
+
+
+def test_recovery_finishes_although_some_checkpoint_reads_are_slow(configure_cluster):
+    """The recovery needs under 100 reads, and every fourth takes 1.5 s."""
+    cluster = configure_cluster(replicas=1, checkpoint_interval_ms=500)
+    cluster.start()
+    gateway = cluster.get_gateway()
+    log_directories = [
+        cluster.get_data_directory(name) / "log" for name in cluster.list_names("controller")
+    ]
+    sequences = itertools.count()
+
+    def train_and_checkpoint():
+        gateway.train_batch(make_batch(next(sequences)))
+        return cluster.wait_for_checkpoint()
+
+    # While the log has every step, a recovery needs no checkpoint.
+    train_and_checkpoint()
+    first_files = [path for directory in log_directories for path in directory.glob("log-*")]
+    assert first_files
+    wait_until(
+        lambda: train_and_checkpoint() and not any(map(Path.exists, first_files)),
+        "the logs are trimmed",
+    )
+    cluster.kill_nodes("server-0")
+    wait_until(lambda: not is_scoring(gateway), "scores are refused")
+    cluster.command_prefixes["server-0"] = [
+        *("strace", "-D", "-f", "-qq", "--seccomp-bpf", "-o", "/dev/null", "--trace=pread64"),
+        "--inject=pread64:delay_enter=1500ms:when=4+4",
+        *(f"--trace-path={path}" for path in cluster.list_checkpoint_files("server-0")),
+    ]
+    cluster.start_nodes("server-0")
+    check_promise(
+        poll_condition(lambda: is_scoring(gateway), 45),
+        f"no recovery within 45 s: {gateway.fetch_json('/v1/status')['detail']}",
+    )
+
+
+def test_elections_do_not_renew_the_wait_for_a_dead_server(configure_cluster, resources, tmp_path):
+    """A dead server's scrub is awaited for 10 checkpoint intervals, which is 25 s here."""
+    cluster = configure_cluster(replicas=3, checkpoint_interval_ms=2500)
+    cluster.start()
+    for sequence in range(10):
+        cluster.get_gateway().train_batch(make_batch(sequence))
+    with cluster.pause_nodes("server-2"):
+        cluster.get_gateway().train_batch(make_batch(10))
+        exporter = start_client(resources, cluster, "export", tmp_path / "export")
+        deadline = time.monotonic() + 45
+        while exporter.poll() is None and time.monotonic() < deadline:
+            force_election(cluster)
+            time.sleep(4)
+        check_promise(exporter.poll() is not None, "the export still waits after 45 s")
+    assert exporter.returncode == 0
+
+
+@pytest.mark.manual
+def test_checkpoints_complete_under_load_and_frequent_takeovers(configure_cluster, resources):
+    cluster = configure_cluster(model_text=BENCH_MODEL.replace("5_000", "1_000_000"), partitions=2)
+    cluster.start()
+    rates = {"score_rate": 0, "train_rate": 60_000, "warmup": 0, "duration": 300}
+    start_client(
+        resources, cluster, "bench", quiet=True, history=cluster.add_history_file(), **rates
+    )
+    versions = []
+    for _ in range(18):
+        force_election(cluster)
+        time.sleep(3)
+        versions.append(cluster.fetch_report().get("checkpoint_version", 0))
+    cluster.wait_for_training()
+    checkpoint_count = len({version for version in versions[3:] if version > max(versions[:3])})
+    check_promise(checkpoint_count >= 2, f"the checkpoint versions were {versions}")
+
+
+@pytest.mark.manual
+def test_export_succeeds_although_row_pages_expire_during_its_wait(
+    start_cluster, resources, tmp_path
+):
+    """An id of 19 digits has three keys, so the 256 retained pages hold 2.8 million rows."""
+    model_text = '[features]\ncategorical = ["terminal"]\n[network]\nneurons = 200\n'
+    cluster = start_cluster(
+        model_text + "layer_shares = [1]\ndense_neurons = 0\n", servers=3, replicas=3
+    )
+    generator = random.Random(1)
+    with (tmp_path / "rows.csv").open("w") as file:
+        file.write("id,terminal,fraud\n")
+        for index in range(3_900_000):
+            row_id = generator.randrange(10**18, 9 * 10**18) | 1
+            file.write(f"{row_id},t{index % 50},{int(generator.random() < 0.05)}\n")
+    options = {"label": "fraud", "id_column": "id", "assume": "exact-ids"}
+    start_client(resources, cluster, "train", tmp_path / "rows.csv", **options)
+
+    def wait_for_rows(row_count):
+        gateway = cluster.get_gateway()
+        wait_until(lambda: gateway.get_model_state()[1] >= row_count, f"{row_count} rows", 900)
+
+    wait_for_rows(2_850_000)
+    with cluster.pause_node("server-0"):
+        time.sleep(0.5)
+        exporter = start_client(resources, cluster, "export", tmp_path / "export")
+        wait_for_rows(3_600_000)
+    check_promise(exporter.wait(2 * TIMEOUT_SECONDS) == 0, "the export failed")
+
+
+def test_broken_link_between_servers_does_not_flood_the_log(configure_cluster, resources):
+    cluster = configure_cluster(NamespaceCluster, partitions=3, replicas=1)
+    cluster.start()
+    gateway = cluster.get_gateway()
+    pool = resources.enter_context(ThreadPoolExecutor(1))
+
+    def count_lines():
+        return sum(cluster.count_log_lines("\n", name) for name in cluster.list_names("controller"))
+
+    with cluster.drop_packets(
+        {"server-0": ["server-1", "server-2"], "server-1": ["server-0"], "server-2": ["server-0"]}
+    ):
+        request = pool.submit(gateway.send_request, "/v1/train", make_batch(0))
+        for _ in range(12):
+            if request.done():
+                request = pool.submit(gateway.send_request, "/v1/train", make_batch(0))
+            start_time, line_count = time.monotonic(), count_lines()
+            time.sleep(5)
+            line_rate = (count_lines() - line_count) / (time.monotonic() - start_time)
+            check_promise(line_rate < 20, f"the controllers log {line_rate:.0f} lines a second")
+
+
+@pytest.mark.usefixtures("three_cores")
+def test_paused_group_does_not_evict_healthy_servers(configure_cluster, resources):
+    cluster = configure_cluster(partitions=4, replicas=3)
+    cluster.start()
+    stop_event = threading.Event()
+
+    def send_batches(producer_id):
+        for sequence in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
+            cluster.get_gateway().send_request("/v1/train", make_batch(sequence, 300, producer_id))
+
+    pool = resources.enter_context(ThreadPoolExecutor(3))
+    resources.callback(stop_event.set)
+    for index in range(3):
+        pool.submit(send_batches, f"ledger-{index}")
+    for round_index in range(40):
+        cluster.wait_until_healthy()
+        time.sleep(1)
+        log_file = cluster.get_log_file(cluster.get_coordinator())
+        log_offset = len(log_file.read_text())
+        paused_names = cluster.list_group(1 + round_index % 2)
+        with cluster.pause_nodes(*paused_names):
+            time.sleep(3)
+        name_lists = re.findall(r"removed (.*) from the view", log_file.read_text()[log_offset:])
+        removed_names = {name for text in name_lists for name in text.split(", ")}
+        removed_names -= set(paused_names)
+        check_promise(len(removed_names) <= 2, f"pausing {paused_names} removed {removed_names}")
+
+
+@pytest.mark.manual
+def test_scores_return_soon_after_a_cut_between_the_last_two_controllers(configure_cluster):
+    """About one cut in 18 shows the delay, and most do on overloaded cores."""
+    cluster = configure_cluster(NamespaceCluster)
+    cluster.start()
+    cluster.kill_nodes("controller-1")
+    gateway = cluster.get_gateway()
+    for cut_seconds in [*range(17, 29)] * 6:
+        gateway.train_batch(make_batch(cut_seconds))
+        time.sleep(3)
+        with cluster.drop_packets(
+            {"controller-0": ["controller-2"], "controller-2": ["controller-0"]}
+        ):
+            time.sleep(cut_seconds)
+        check_promise(
+            poll_condition(lambda: is_scoring(gateway), 5),
+            f"no score within 5 s after a cut of {cut_seconds} s",
+        )
