@@ -96,3 +96,22 @@ A model that had not written the change tested it, and found these faults. Each 
 | A refused outage became the longest run, so the next one could be three times as long. | A run is no evidence if one more batch would have exceeded the limit. Sudden falls are therefore refused somewhat more often than in the table above. |
 | After `guards set` of a limit on runs, a resize dropped a derived feed limit. | The export states it. |
 | `evaluate` refused a file that ends without frauds, and named an option of `train`. | It no longer applies that rule. |
+
+## On the handbook
+
+`bench/accuracy/measure_feed_limit.py` after 200,000 rows, one run each. Each figure is the worst state during the feed, on 10,000 later rows that had 0 false declines and 54 caught frauds.
+
+| Feed | Refused | False declines | Caught |
+|---|---|---|---|
+| 90 chargebacks + 10 good rows | At once | 0 | 54 |
+| 5 + 2 | After 30 chargebacks | 456 | 65 |
+| 50 + 50 | No | 1,631 | 60 |
+| 30 + 70 | No | 252 | 59 |
+| 40 + 360 | No | 212 | 58 |
+| No chargebacks | After 8,800 rows | 0 | 53 |
+| A tenth of them | No | 1 | 54 |
+| A third | No | 133 | 54 |
+| All of them, which is the ordinary stream | No | 7 | 54 |
+
+The lower weights had kept 5 + 2 and 40 + 360 at 10 and 41 false declines, in an earlier run. That protection is lost.
+No ordinary stream was refused: the whole handbook had a second-half log loss of 0.0122, and four generated tables were within 0.4% of their published losses.

@@ -254,7 +254,8 @@ def test_batch_over_the_work_limit_does_not_end_a_run_for_its_step(start_cluster
     large_row = {"indices": list(range(500)), "values": [1] * 500}
     requests = b""
     for index, label in enumerate([1, 0] * 4):
-        rows = small_rows if label else [*small_rows, large_row]
+        # Batches of equal size keep their order in the queue.
+        rows = small_rows if label else [*small_rows[1:], large_row]
         batch = {"producer_id": str(index), "sequence": 0, "inputs": rows}
         body = json.dumps(batch | {"labels": [label] * len(rows)})
         header = f"POST /v1/train HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}"
