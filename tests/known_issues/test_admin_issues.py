@@ -67,7 +67,7 @@ def test_repair_waits_for_a_server_that_fetches_files(configure_cluster, export_
     cluster.kill_nodes(*cluster.list_group(partition)[:2])
     wait_until(lambda: list_moved_servers(cluster, partition, "joining"), "a server has moved")
     check_promise(
-        not poll_condition(lambda: len(list_moved_servers(cluster, partition, "joining")) > 1, 60),
+        not poll_condition(lambda: len(list_moved_servers(cluster, partition, "joining")) > 1, 120),
         f"two servers join partition {partition} at the same time",
     )
 
@@ -121,13 +121,13 @@ def test_added_server_that_never_started_delays_no_command(
     cluster = configure_cluster(replicas=3)
     cluster.start()
     gateway = cluster.get_gateway()
-    gateway.train_batch(make_batch(0))
-    version = create_snapshot(cluster)
-    gateway.train_batch(make_batch(1))
     hosts_file = tmp_path / "added-hosts.txt"
     hosts_file.write_text(f"{cluster.get_host(80)} zone-0\n")
     run_neurocut("cluster", "add", cluster.output_directory, hosts=hosts_file)
-    gateway.train_batch(make_batch(2))
+    # A version from before the addition may already have been scrubbed.
+    gateway.train_batch(make_batch(0))
+    version = create_snapshot(cluster)
+    gateway.train_batch(make_batch(1))
     argument = tmp_path / "export" if command == "export" else f"--to-version={version}"
     process = start_client(resources, cluster, command, argument)
     has_exited = poll_condition(lambda: process.poll() is not None, 25)
@@ -211,19 +211,21 @@ def test_rollback_counts_only_the_parameters_that_differ(configure_cluster):
 
 
 def test_removal_is_reported_although_the_first_gateway_reaches_no_server(configure_cluster):
-    cluster = configure_cluster(NamespaceCluster, replicas=3, gateways=2)
+    cluster = configure_cluster(NamespaceCluster, replicas=6, gateways=2)
     cluster.start()
     servers = cluster.list_names("server")
     with cluster.drop_packets({"gateway-0": servers} | {name: ["gateway-0"] for name in servers}):
         gateway = cluster.get_gateway(0)
         wait_until(lambda: gateway.fetch_json("/v1/status")["phase"] == "blocked", "it is blocked")
         options = {"deployment": cluster.output_directory, "timeout": 15, "check": False}
-        result = run_neurocut("cluster", "remove", "server-2", **options)
-        wait_until(
-            lambda: "server-2" not in [node["name"] for node in cluster.fetch_report(1)["nodes"]],
-            "server-2 is removed",
-        )
-    check_promise(result.returncode == 0, result.stderr)
+        # A command asks the other gateway if one status has the phase `unknown`, as under load.
+        for name in servers[2:]:
+            result = run_neurocut("cluster", "remove", name, **options)
+            wait_until(
+                lambda name=name: all(n["name"] != name for n in cluster.fetch_report(1)["nodes"]),
+                f"{name} is removed",
+            )
+            check_promise(result.returncode == 0, result.stderr)
 
 
 def test_ok_to_stop_refuses_the_only_server_that_the_gateways_reach(configure_cluster):

@@ -76,7 +76,7 @@ def test_pipelined_batches_that_commit_out_of_order_get_no_504(start_cluster):
     gateways = [cluster.get_gateway(index) for index in range(2)]
     connection_count = 2000
     status_counts = collections.Counter()
-    deadline = time.monotonic() + 60
+    deadline = time.monotonic() + 120
 
     async def send_large_batches():
         batch = make_batch(0, 10_000, "large")

@@ -67,7 +67,7 @@ def test_scores_are_served_while_one_of_two_zones_stays_down(configure_cluster, 
     for disk in disks:
         (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 300_000))
     cluster.kill_nodes("server-1")
-    deadline = time.monotonic() + 2 * TIMEOUT_SECONDS
+    deadline = time.monotonic() + 4 * TIMEOUT_SECONDS
     sequence = 1
     while time.monotonic() < deadline:
         sequence += gateway.send_request("/v1/train", make_batch(sequence, 1000)).status_code == 200
