@@ -37,14 +37,6 @@ constexpr auto kRequiredProperties = std::to_array<RequiredProperty>({
      "librdkafka crashes when it renews the token"},
 });
 
-// Runs on librdkafka's threads.
-void PrintLogLine(const rd_kafka_t* /*handle*/, int /*level*/, const char* facility,
-                  const char* text) {
-  // Failures also reach RecordError. CONFWARN reports a consumer's property given to a producer.
-  const std::string_view name = facility;
-  if (name != "FAIL" && name != "CONFWARN") PrintNote(fmt::format("librdkafka: {}", text));
-}
-
 // Earlier exit handlers, such as OpenSSL's, would free state that librdkafka's threads still use.
 void SkipEarlierExitHandlers(int exit_status, void* /*argument*/) {
   std::fflush(nullptr);
@@ -86,6 +78,19 @@ std::string RedactValues(std::string text, const KafkaProperties& properties) {
   }
   absl::StrReplaceAll(replacements, &text);
   return text;
+}
+
+// Set while this thread creates a client, which logs the path of each file that it cannot read.
+thread_local const KafkaProperties* redacted_properties = nullptr;
+
+// Also runs on librdkafka's threads.
+void PrintLogLine(const rd_kafka_t* /*handle*/, int /*level*/, const char* facility,
+                  const char* text) {
+  // Failures also reach RecordError. CONFWARN reports a consumer's property given to a producer.
+  const std::string_view name = facility;
+  if (name == "FAIL" || name == "CONFWARN") return;
+  PrintNote(fmt::format("librdkafka: {}",
+                        redacted_properties ? RedactValues(text, *redacted_properties) : text));
 }
 
 }  // namespace
@@ -158,13 +163,15 @@ StatusOr<std::unique_ptr<KafkaClient>> KafkaClient::Create(
   rd_kafka_conf_set_log_cb(configuration.get(), PrintLogLine);
   if (configure) configure(configuration.get());
   std::array<char, 512> error{};
-  client->handle_ = rd_kafka_new(type, configuration.get(), error.data(), error.size());
+  redacted_properties = &options.kafka_properties;
+  // A failure frees the configuration's interceptors, so it cannot be destroyed then either.
+  client->handle_ = rd_kafka_new(type, configuration.release(), error.data(), error.size());
+  redacted_properties = nullptr;
   on_exit(SkipEarlierExitHandlers, nullptr);
   if (client->handle_ == nullptr) {
     return MakeError(kInvalid, "invalid Kafka options: {}",
                      RedactValues(error.data(), options.kafka_properties));
   }
-  std::ignore = configuration.release();  // The handle owns it.
   return client;
 }
 

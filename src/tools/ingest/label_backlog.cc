@@ -20,7 +20,8 @@ void LabelBacklog::AddHeartbeat(EventTime time, int64_t latest_time) {
   heartbeat_time_ = std::max(heartbeat_time_, time.first);
   active_seconds_ +=
       latest_time == 0 ? 0 : std::clamp<int64_t>(time.first - latest_time, 0, GetIntervalSeconds());
-  if (time.last >= latest_time) deadline_ = 0;
+  // A busy feed has always sent labels that are newer than its heartbeat.
+  if (time.last >= resume_time_) deadline_ = 0;
 }
 
 void LabelBacklog::AddLabel(EventTime time, int64_t latest_time, int64_t arrival_time) {
@@ -46,6 +47,7 @@ void LabelBacklog::AddLabel(EventTime time, int64_t latest_time, int64_t arrival
         pause_seconds > longest_pause_seconds_ ? kMaxBacklogToPauseRatio * pause_seconds : 0;
     longest_pause_seconds_ = std::max(longest_pause_seconds_, pause_seconds);
     deadline_ = std::max(deadline_, arrival_time + std::max(wait_seconds, interval_seconds));
+    resume_time_ = time.first;
     interval_start_time_ = arrival_time;
     interval_label_count_ = 0;
   }

@@ -46,6 +46,7 @@ class LabelBacklog {
   // The pending backlog.
   int64_t deadline_ = 0;
   int64_t time_before_pause_ = 0;
+  int64_t resume_time_ = 0;  // The event time of the first label after the last pause.
   int64_t longest_pause_seconds_ = 0;
   int64_t label_arrival_time_ = 0;  // Of the last label.
   int64_t interval_start_time_ = 0;

@@ -18,7 +18,7 @@ constexpr Duration kMetadataInterval = 200ms;
 constexpr Duration kExpiryInterval = 1h;
 constexpr int64_t kTimeSampleSize = 100;
 constexpr int64_t kSecondsPerDay = 86'400;
-constexpr int kTableFormatVersion = 6;
+constexpr int kTableFormatVersion = 7;
 
 StatusOr<fs::path> ChooseParentDirectory(const IngestOptions& options) {
   if (!options.label_directory.empty()) return fs::path(options.label_directory);
@@ -127,8 +127,9 @@ Status LabelJoin::CheckLabelsAvailable(const Transaction& transaction) const {
       row_time + (complete_time - row_time + resolution - 1) / resolution * resolution);
   if (row_time <= incomplete_time_) {
     return MakeError(StatusCode::kDataLoss,
-                     "retention may have deleted labels up to {} from the topic {}, and its row is "
-                     "not later. To skip the rows that could lack them, give --start-time {}",
+                     "retention may have deleted labels up to {} from the topic {}, or they were "
+                     "in a corrupt record batch, and its row is not later. To skip the rows that "
+                     "could lack them, give --start-time {}",
                      FormatEventTime(incomplete_time_), options.labels_topic, start_time);
   }
   if (row_time < stated_time) {

@@ -11,6 +11,12 @@ constexpr size_t kMaxMessagesPerRead = 20'000;
 // Heartbeats close windows, so a feed whose labels all became dead letters would teach negatives.
 constexpr int64_t kMaxMalformedRunLength = 100;
 
+// The messages that follow bound the times of the lost labels.
+void RecordLostLabels(LabelProgress& progress) {
+  progress.incomplete_time = kUnknownTime;
+  progress.deletion.StartSample();
+}
+
 }  // namespace
 
 LabelReader::LabelReader(IngestContext& context, KafkaClient& client, LabelTable& table,
@@ -69,8 +75,7 @@ Status LabelReader::OpenCursor() {
         partition_, fmt::format("ends before offset {}", progress_.next_offset - 1));
   }
   if (!SubtractRanges({{progress_.next_offset, retained.begin}}, skipped_offsets_).empty()) {
-    progress_.incomplete_time = kUnknownTime;
-    progress_.deletion.StartSample();
+    RecordLostLabels(progress_);
   }
   progress_.next_offset = std::max(progress_.next_offset, retained.begin);
   catch_up_offset_ = queried_end_offset_ = retained.end;
@@ -87,7 +92,9 @@ Status LabelReader::ReadMessages() {
   std::vector<DeadLetter> letters;
   unix_time_ = std::time(nullptr);
   for (size_t count = 0; count < kMaxMessagesPerRead; ++count) {
+    const uint64_t corruption_count = cursor_->corruption_count();
     ASSIGN_OR_RETURN(std::optional<KafkaMessage> message, cursor_->ReadMessage());
+    if (cursor_->corruption_count() > corruption_count) RecordLostLabels(progress);
     if (!message) {
       progress.next_offset = cursor_->position();
       monitor_.RecordEmptyRead(progress.next_offset, BootClock::now());

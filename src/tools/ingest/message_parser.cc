@@ -220,7 +220,7 @@ StatusOr<EventTime> MessageParser::ReadTime(const JsonRowParser& parser, int64_t
                                                           /*is_json_number=*/true, buffer)));
     if (options_.has_label_join()) RETURN_IF_ERROR(time.CheckPrecision());
   } else if (timestamp_ms <= 0) {
-    return Status(kInvalid, "the message has no Kafka timestamp; give --time-field");
+    return Status(kInvalid, kMissingTimestampCause);
   }
   // Such a label would close every window, and such a transaction would block its partition.
   if (options_.has_label_join() && time.IsInFuture(now)) {

@@ -15,6 +15,9 @@
 
 namespace neurocut::tools::ingest {
 
+inline constexpr const char* kMissingTimestampCause =
+    "the message has no Kafka timestamp; give --time-field";
+
 struct Transaction {
   std::string json;  // An element of a request's "transactions".
   // The last and the first second that its event time may stand for. They differ for a date.

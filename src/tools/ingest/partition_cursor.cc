@@ -98,6 +98,7 @@ Status PartitionCursor::HandleFetchError(const rd_kafka_message_t& error) {
                      "{}:{}-LAST with its last offset",
                      text, client_.options().FormatSkipOption(partition_), position_);
   }
+  ++corruption_count_;
   buffer_.clear();
   rd_kafka_consume_stop(topic_, partition_.index);
   StartFetching(next_offset);

@@ -57,6 +57,8 @@ class PartitionCursor {
   int64_t position() const { return position_; }
   // Whether the partition had no further message at the last fetch.
   bool is_at_end() const { return is_at_end_; }
+  // How often it has passed a corrupt record batch that --skip-offsets names.
+  uint64_t corruption_count() const { return corruption_count_; }
   // The end of the partition at the last fetch, or a negative number before the first.
   int64_t GetEndOffset() const;
 
@@ -82,6 +84,7 @@ class PartitionCursor {
   std::optional<int32_t> broker_id_;  // Of the first response.
   std::deque<RawMessage> buffer_;     // Received before any interruption.
   int64_t position_ = 0;
+  uint64_t corruption_count_ = 0;
   bool is_at_end_ = false;
 };
 

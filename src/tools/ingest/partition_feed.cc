@@ -184,6 +184,9 @@ void PartitionFeed::AddMessage(KafkaMessage message, StatusOr<Transaction> trans
   const int64_t start_time = context_.record.GetStartTime();
   if (transaction->first_time >= start_time) {
     next_row_.emplace(std::move(message), *std::move(transaction));
+  } else if (context_.options.time_field.empty() && message.timestamp_ms() <= 0) {
+    // The parser knows only the options, and so not that the stream has a stored start time.
+    AddMalformedMessage({std::move(message), kMissingTimestampCause});
   } else if (transaction->time < start_time) {
     ++open_batch_.skipped_offset_count;
     ++open_batch_end_;

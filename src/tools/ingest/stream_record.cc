@@ -131,6 +131,8 @@ StatusOr<bool> StreamRecord::FetchHasUndecidedRollback() {
     return false;
   }
   ASSIGN_OR_RETURN(const int32_t partition_count, brokers_.FetchPartitionCount(options_.topic));
+  // All feeds wait for the brokers at once, so another one may have checked meanwhile.
+  if (version == checked_rollback_version_) return false;
   for (int32_t index = 0; index < partition_count; ++index) {
     ASSIGN_OR_RETURN(const PartitionPlan plan, FetchPlan(index));
     if (plan.HasUndoneOffsets()) return true;

@@ -258,6 +258,16 @@ def test_invalid_sasl_options_print_no_value(stream, tmp_path):
     assert "c2VjcmV0" not in stream.run_ingest(kafka_options_file=options_file, exit_status=1)
 
 
+def test_unreadable_file_of_an_option_is_logged_without_the_value(stream, tmp_path):
+    options_file = tmp_path / "kafka.properties"
+    options_file.write_text(
+        f"security.protocol=SSL\nssl.ca.location={tmp_path}/ca.crt sasl.password=c2VjcmV0\n"
+    )
+    output = stream.run_ingest(kafka_options_file=options_file, exit_status=1)
+    assert "ssl.ca.location" in output
+    assert "c2VjcmV0" not in output
+
+
 @pytest.mark.parametrize(("first_offset", "skipped_count"), [(0, 0), (10**9, 0), (0, 10**9)])
 def test_step_size_does_not_depend_on_unlearned_offsets(stream, first_offset, skipped_count):
     (partition,) = stream.broker.create_topic("payments")

@@ -1,0 +1,89 @@
+"""What a run of `neurocut ingest` inherits from earlier runs of its stream."""
+
+import re
+import time
+
+import pytest
+from harness.kafka_cluster import REQUEST_KEYS
+from harness.late_labels import DAY, START
+from harness.processes import TIMEOUT_SECONDS
+from harness.tables import write_table
+
+
+def roll_back_and_replay(stream):
+    stream.cluster.run_client("rollback", to_version=0)
+    output = stream.run_ingest(exit_status=1)
+    stream.run_ingest(replay_undone=re.search(r"--replay-undone (\d+)", output)[1])
+
+
+def count_responses(stream):
+    text = stream.cluster.get_gateway().send_request("/metrics").text
+    counts = re.findall(r"^neurocut_http_responses_total\S* (\S+)$", text, re.MULTILINE)
+    return sum(map(float, counts))
+
+
+def test_query_count_of_a_start_after_a_replay_is_linear_in_the_partitions(stream):
+    partition_count = 48
+    for partition in stream.broker.create_topic("payments", partition_count):
+        partition.append_values(stream.rows.create_rows(1))
+    stream.run_ingest()
+    roll_back_and_replay(stream)
+    api_version, handle_metadata = stream.broker.handlers[REQUEST_KEYS["Metadata"]]
+
+    def delay_metadata(request):
+        """All feeds then wait for the broker at once."""
+        time.sleep(0.01)
+        return handle_metadata(request)
+
+    stream.broker.handlers[REQUEST_KEYS["Metadata"]] = api_version, delay_metadata
+    earlier_count = count_responses(stream)
+    stream.run_ingest()
+    query_count = count_responses(stream) - earlier_count
+    # The plan of a replayed partition takes four queries.
+    assert partition_count < query_count < 2 * partition_count**2
+    stream.check_model()
+
+
+def test_stored_start_time_skips_no_message_without_a_timestamp(stream):
+    (partition,) = stream.broker.create_topic("payments")
+    stream.run_ingest(start_time=START)
+    partition.append_values(stream.rows.create_rows(3), timestamp=-0.001)
+    assert "has no Kafka timestamp" in stream.run_ingest(exit_status=1)
+    assert stream.fetch_ranges() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last start time is stored")
+def test_replay_learns_the_rows_from_before_a_later_start_time(stream):
+    (partition,) = stream.broker.create_topic("payments")
+    partition.append_values(stream.rows.create_rows(10), START)
+    stream.run_ingest()
+    partition.append_values(stream.rows.create_rows(10, is_expected=False), START + DAY)
+    partition.append_values(stream.rows.create_rows(10), START + 2 * DAY)
+    stream.run_ingest(start_time=START + 2 * DAY)
+    roll_back_and_replay(stream)
+    stream.check_model()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a skip is recorded before its claim")
+def test_replay_learns_the_offsets_of_a_skip_that_was_never_applied(stream):
+    (partition,) = stream.broker.create_topic("payments")
+    partition.append_values(stream.rows.create_rows(10))
+    stream.cluster.run_client("training", "pause", producer="kafka:payments:0")
+    ingest = stream.start_ingest(skip_offsets="payments:0:0-4")
+    ingest.wait_for_output("Retrying: .*paused")
+    ingest.stop()
+    stream.cluster.run_client("training", "resume", producer="kafka:payments:0")
+    stream.run_ingest()
+    roll_back_and_replay(stream)
+    stream.check_model()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first run checks for files")
+def test_stream_without_learned_rows_repeats_no_file_that_was_trained_since(stream, tmp_path):
+    (partition,) = stream.broker.create_topic("payments")
+    stream.run_ingest()
+    rows = stream.rows.create_rows(20)
+    partition.append_values(rows)
+    stream.cluster.run_client("train", write_table(tmp_path / "rows.csv", rows), label="fraud")
+    stream.start_ingest(until_end=True).process.wait(TIMEOUT_SECONDS)
+    stream.check_model()
