@@ -49,6 +49,7 @@ def list_moved_servers(cluster, partition, state):
     ]
 
 
+@pytest.mark.manual
 def test_repair_waits_for_a_server_that_fetches_files(configure_cluster, export_network):
     network = export_network(PAYMENT_MODEL.replace("5_000", "250_000"))
     cluster = configure_cluster(

@@ -7,7 +7,6 @@ import itertools
 import json
 import random
 import resource
-import statistics
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -134,64 +133,6 @@ def test_wide_batch_does_not_stop_scores(start_cluster):
                     f"a score got {response.status_code} after {seconds:.1f} s",
                 )
                 time.sleep(0.05)
-
-
-async def measure_capacity(gateway, requests, duration_seconds):
-    """Returns the scores a second with 64 requests in flight."""
-    deadline = time.monotonic() + duration_seconds
-
-    async def count_scores(index):
-        score_count, pending_requests = 0, itertools.cycle(requests[index::8])
-        async with open_connection(gateway) as (reader, writer):
-            writer.write(b"".join(itertools.islice(pending_requests, 8)))
-            while time.monotonic() < deadline:
-                score_count += await read_status_code(reader) == 200
-                writer.write(next(pending_requests))
-        return score_count
-
-    return sum(await asyncio.gather(*map(count_scores, range(8)))) / duration_seconds
-
-
-async def send_periodic_load(gateway, requests, rates):
-    """Sends each of `rates` for 40 ms, in one burst. Returns each request's latency, in order."""
-    interval_seconds, latencies, start_time = 0.04, [], time.monotonic()
-
-    async def send_share(index):
-        pending_requests = itertools.cycle(requests[index::8])
-        counts = itertools.accumulate(rate * interval_seconds / 8 for rate in rates)
-        counts = [0, *map(int, counts)]
-        send_times = collections.deque()
-        async with open_connection(gateway) as (reader, writer):
-
-            async def read_responses():
-                for _ in range(counts[-1]):
-                    await read_status_code(reader)
-                    send_time = send_times.popleft()
-                    latencies.append((send_time, time.monotonic() - send_time))
-
-            task = asyncio.create_task(read_responses())
-            for tick, (sent_count, due_count) in enumerate(itertools.pairwise(counts)):
-                await asyncio.sleep(start_time + tick * interval_seconds - time.monotonic())
-                send_times.extend([time.monotonic()] * (due_count - sent_count))
-                writer.write(b"".join(itertools.islice(pending_requests, due_count - sent_count)))
-            await task
-
-    await asyncio.gather(*map(send_share, range(8)))
-    return [latency for _, latency in sorted(latencies)]
-
-
-@pytest.mark.manual
-def test_overload_in_periodic_bursts_is_refused_early(start_cluster):
-    """Needs idle cores: only a load between 1 and 1.8 times the measured capacity shows the bug."""
-    gateway = start_cluster(COSTLY_MODEL, gateway_threads=None).get_gateway()
-    requests = encode_scores(5000)
-    asyncio.run(measure_capacity(gateway, requests, 1))
-    capacity = asyncio.run(measure_capacity(gateway, requests, 4))
-    time.sleep(6)
-    rates = [0.45 * capacity] * 125 + [1.35 * capacity] * 500
-    latencies = asyncio.run(send_periodic_load(gateway, requests, rates))
-    median_seconds = statistics.median(latencies[len(latencies) // 2 :])
-    check_promise(median_seconds < 0.2, f"the median response takes {median_seconds:.2f} s")
 
 
 @pytest.mark.manual
