@@ -5,7 +5,7 @@ Found by a model that tested plain use.
 - **How it showed.** The fraud rate was 2.5% before 06:00 and 0.2% later, on each of eight days. The next night's mean score was a quarter of its fraud rate. The feed limit explained only a part of that.
 - **Cause.** In time order, all rows of a step share their weekday, and most share the inputs of an amount and the dense neurons. Those take most of the correction at midnight, and give it back at 06:00.
   The hour's input, with an equal weight, sees little of the error. Shuffled rows do not show this.
-- **Fix.** `hour_weight` separates the two inputs of a timestamp. `draft` gives the weekday the weight of its own effect, and multiplies by 4 what the hour's effect adds to its weight.
+- **Fix.** `hour_weight` separates the two inputs of a timestamp. `draft` gives the weekday the weight of its own effect, and multiplies by 4 what the hour's [daily effect](bug-one-attack-drafted-as-daily-pattern.md) adds to its weight.
   An hour without an effect keeps its weight. Models without the key keep their encoding and fingerprint.
 - **Cost.** None measured; see [the tables](bug-unseen-card-inherits-score.md#accuracy-and-cost).
 - **Test.** `test_a_daily_pattern_is_learned_from_rows_in_time_order`.

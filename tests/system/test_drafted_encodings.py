@@ -98,6 +98,25 @@ def test_a_daily_pattern_is_learned_from_rows_in_time_order(train_draft):
     assert statistics.fmean(scores) == pytest.approx(0.05, rel=0.3)
 
 
+def test_an_attack_on_one_day_is_no_daily_pattern(tmp_path):
+    generator = random.Random(2)
+    rows = []
+    for index in range(14 * 10_000):
+        time = datetime.datetime(2024, 3, 21) + datetime.timedelta(days=index / 10_000)
+        terminal = generator.randrange(200)
+        is_attack = (time.day, time.hour // 2) in ((22, 8), (29, 5))
+        is_fraud = generator.random() < (0.3 if is_attack else 0.09 if terminal < 10 else 0.003)
+        row = {"time": time.isoformat(timespec="seconds"), "terminal": f"t{terminal}"}
+        rows.append(row | {"fraud": int(is_fraud)})
+    sample_path = write_table(tmp_path / "sample.csv", rows[:30_000])
+    model_path = tmp_path / "model.toml"
+    model_path.write_text(run_neurocut("draft", sample_path, label="fraud").stdout)
+    options = {"label": "fraud", "time_column": "time", "label_delay": "1d", "json": True}
+    path = write_table(tmp_path / "rows.csv", rows)
+    report = json.loads(run_neurocut("evaluate", path, model=model_path, **options).stdout)
+    assert report["models"][0]["after_warmup"]["recall"] > 0.08
+
+
 def test_unseen_cards_do_not_inherit_the_scores_of_compromised_ones(train_draft):
     generator = random.Random(2)
     rows = []

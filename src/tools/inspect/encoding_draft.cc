@@ -17,7 +17,7 @@ constexpr size_t kMinQuantileValueCount = 100;
 constexpr size_t kMaxQuantileFieldCount = 1000;
 constexpr size_t kMaxCommonValueBytes = 100;
 constexpr size_t kMaxThreadCount = 8;
-// Multiplies the part of an hour's weight that its effect on the label adds.
+// Multiplies the part of an hour's weight that its daily effect on the label adds.
 // journal/bug-night-fraud-underscored.md has the measurements.
 constexpr double kHourEffectFactor = 4;
 
@@ -89,23 +89,27 @@ std::optional<model::CommonValue> FindCommonValue(const DraftedField& field, con
 
 // In time order, all rows of a step share their hour. Every input that most rows have then competes
 // with the hour's for a daily change of the label rate, and would relearn it each day. The weekday
-// is one of them, so it gets only the weight of its own effect.
-void SplitTimestampWeight(const ColumnProfile& column, std::span<const uint8_t> labels,
-                          ThreadPool& threads, model::FieldEncoding& encoding) {
+// is one of them, so it loses the weight that the daily effect adds, but keeps that of its own
+// effect.
+void SplitTimestampWeight(const ColumnProfile& column, const KeyColumn& hours,
+                          std::span<const uint8_t> labels, ThreadPool& threads,
+                          model::FieldEncoding& encoding) {
   if (std::ranges::none_of(column.sample,
                            [](const CellKeys& cell) { return cell.hour.has_value(); })) {
     return;
   }
-  const double hour_weight = encoding.weight;
-  encoding.hour_weight = RoundWeight(
-      hour_weight + (kHourEffectFactor - 1) * std::max(hour_weight - GetNoEffectWeight(), 0.0));
-  std::vector<uint64_t> weekdays;
-  weekdays.reserve(column.sample.size());
+  std::vector<uint64_t> weekday_values;
+  weekday_values.reserve(column.sample.size());
   for (const CellKeys& cell : column.sample)
-    weekdays.push_back(cell.weekday ? *cell.weekday + 1 : 0);
+    weekday_values.push_back(cell.weekday ? *cell.weekday + 1 : 0);
+  const KeyColumn weekdays = AssignKeys(weekday_values);
+  // One attack also raises the label rate of its hours, but not on other weekdays.
+  const double daily_gain = EstimateRecurringWeightGain(hours, weekdays, labels);
+  encoding.hour_weight = RoundWeight(encoding.weight + (kHourEffectFactor - 1) * daily_gain);
   const FieldEffects::Field effect =
-      EstimateFieldEffects(std::array{AssignKeys(weekdays)}, labels, threads).fields.front();
-  encoding.weight = RoundWeight(effect.weight * (1 - effect.match_probability));
+      EstimateFieldEffects(std::array{weekdays}, labels, threads).fields.front();
+  encoding.weight = RoundWeight(
+      std::max(encoding.weight - daily_gain, effect.weight * (1 - effect.match_probability)));
 }
 
 }  // namespace
@@ -147,7 +151,7 @@ model::FeatureSettings DraftEncodings(std::span<const DraftedField> fields,
     }
     encoding.weight = RoundWeight(weight * (1 - match_probability));
     if (fields[index].kind == FieldKind::kTimestamp) {
-      SplitTimestampWeight(*fields[index].column, labels, threads, encoding);
+      SplitTimestampWeight(*fields[index].column, columns[index], labels, threads, encoding);
     }
     encoding.common = FindCommonValue(fields[index], columns[index], common_key);
     if (encoding.common)

@@ -30,6 +30,11 @@ Residual ComputeResidual(double odds, uint8_t label) {
   return {static_cast<float>(score - label), static_cast<float>(score * (1 - score))};
 }
 
+double ComputeBaseOdds(std::span<const uint8_t> labels) {
+  const double positive_count = std::ranges::count(labels, 1);
+  return (positive_count + 0.5) / (labels.size() - positive_count + 0.5);
+}
+
 struct Effect {
   double gain = 0;  // Proportional to the fall in log loss on new rows. Its mean is 0 for noise.
   double z_score = 0;
@@ -176,7 +181,23 @@ std::vector<FieldEffects::Pair> SelectPairs(std::span<const KeyColumn> columns,
 
 }  // namespace
 
-double GetNoEffectWeight() { return ComputeFieldWeight({}); }
+double EstimateRecurringWeightGain(const KeyColumn& column, const KeyColumn& groups,
+                                   std::span<const uint8_t> labels) {
+  // The rows with one key and group become one row, whose product with itself MeasureEffect omits.
+  KeyColumn merged_column{.key_count = column.key_count};
+  for (uint32_t key = 0; key < column.key_count; ++key) {
+    merged_column.keys.insert(merged_column.keys.end(), groups.key_count, key);
+  }
+  std::vector<Residual> sums(merged_column.keys.size());
+  const double base_odds = ComputeBaseOdds(labels);
+  for (size_t row = 0; row < labels.size(); ++row) {
+    const auto [gradient, curvature] = ComputeResidual(base_odds, labels[row]);
+    Residual& sum = sums[column.keys[row] * groups.key_count + groups.keys[row]];
+    sum.gradient += gradient;
+    sum.curvature += curvature;
+  }
+  return ComputeFieldWeight(MeasureEffect(merged_column, sums)) - ComputeFieldWeight({});
+}
 
 KeyColumn AssignKeys(std::span<const uint64_t> values) {
   absl::flat_hash_map<uint64_t, uint32_t> keys_by_value = {{0, 0}};
@@ -191,8 +212,7 @@ KeyColumn AssignKeys(std::span<const uint64_t> values) {
 
 FieldEffects EstimateFieldEffects(std::span<const KeyColumn> columns,
                                   std::span<const uint8_t> labels, ThreadPool& threads) {
-  const double positive_count = std::ranges::count(labels, 1);
-  const double base_odds = (positive_count + 0.5) / (labels.size() - positive_count + 0.5);
+  const double base_odds = ComputeBaseOdds(labels);
   std::vector<Residual> residuals(labels.size());
   std::ranges::transform(labels, residuals.begin(),
                          [&](uint8_t label) { return ComputeResidual(base_odds, label); });

@@ -43,7 +43,9 @@ struct FieldEffects {
 FieldEffects EstimateFieldEffects(std::span<const KeyColumn> columns,
                                   std::span<const uint8_t> labels, ThreadPool& threads);
 
-// The FieldEffects::Field::weight of a field that does not predict the label.
-double GetNoEffectWeight();
+// Returns what a field's weight gains from the effect that rows in different `groups` share. An
+// effect within one group adds nothing. Memory grows with the product of the two key counts.
+double EstimateRecurringWeightGain(const KeyColumn& column, const KeyColumn& groups,
+                                   std::span<const uint8_t> labels);
 
 }  // namespace neurocut::tools
