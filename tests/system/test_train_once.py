@@ -215,6 +215,13 @@ def test_added_fields_are_compared_if_the_row_was_learned_with_them(trainer, tmp
         assert f"lines {lines}: the id" in trainer.get_refusal_of_rows(changed_rows)
 
 
+def test_null_and_empty_cells_of_an_added_field_are_equal(trainer, tmp_path):
+    trainer.cluster.run_client("fields", "add", "device", categorical=True)
+    trainer.train_rows([row | {"device": "NULL"} for row in ROWS[:100]], id_column="id")
+    path = write_table(tmp_path / "rows.jsonl", [row | {"device": None} for row in ROWS[:150]])
+    assert "Applied 50 rows" in trainer.train_file(path).stdout
+
+
 def test_invalid_file_rows_and_queries_are_refused(trainer):
     gateway = trainer.cluster.get_gateway()
     # In the last, run and source are 1 and the id column is "i", but there are no keys.

@@ -124,6 +124,11 @@ void RowKeyHasher::AppendNumber(std::string_view text) {
   AppendValue(readings_[1], static_cast<float>(RoundDecimals(may_be_float32 ? narrowed : value)));
 }
 
+bool RowKeyHasher::HasValue(size_t slot, const std::string& text) {
+  if (slot >= first_timestamp_slot_ || !category_rules_[slot]) return !text.empty();
+  return !model::CanonicalizeCategory(text, buffer_, *category_rules_[slot]).value_or(text).empty();
+}
+
 void RowKeyHasher::AppendField(size_t slot, const std::string& text) {
   if (has_array_values_) {
     for (const auto token : absl::StrSplit(text, absl::ByAnyChar("[,]"))) {
@@ -152,7 +157,7 @@ StatusOr<RowIdentity> RowKeyHasher::HashRow(std::string_view id, const TableRow&
   identity.value_hashes.push_back(HashReadings());
   for (size_t index = 0; index < added_slots_.size(); ++index) {
     const std::string& text = row.values[added_slots_[index]];
-    if (text.empty()) continue;
+    if (!HasValue(added_slots_[index], text)) continue;
     for (std::string& bytes : readings_) AppendVarint(bytes, index);
     AppendField(added_slots_[index], text);
     identity.value_hashes.push_back(HashReadings());

@@ -50,6 +50,8 @@ class RowKeyHasher {
   ValueHashes HashReadings();
   void AppendText(std::string_view text);
   void AppendNumber(std::string_view text);
+  // A category such as NULL is no value.
+  bool HasValue(size_t slot, const std::string& text);
   void AppendField(size_t slot, const std::string& text);
 
   size_t categorical_count_;
