@@ -14,6 +14,10 @@
 namespace neurocut::tools {
 namespace {
 
+// For rows that were sorted by time. --keep-order would send them in the files' order instead.
+constexpr std::string_view kTimeOrderAdvice =
+    "--assume complete if the events happened in this order and none is missing";
+
 StatusOr<model::RowBatch> EncodeRows(api::JsonRequestParser& parser, uint32_t input_count,
                                      RowSpool& spool, std::span<const uint64_t> rows) {
   std::string body = fmt::format(R"({{"{}":[)", spool.request_key());
@@ -72,14 +76,15 @@ Status CheckFileOrder(const RowSpool& spool, const SendPlan& plan,
   }
   const std::optional<LabelOrderChecker::Run> run = checker.FindGroup();
   if (!run || IsGroupDivided(spool, run->label, batches)) return OkStatus();
-  return MakeError(StatusCode::kInvalidArgument,
-                   "the files are grouped by label, which would bias every score: the {} rows from "
-                   "{} to {} are all {}. Put both labels into one file, in time order or with "
-                   "--shuffle, which does not mix files; or pass --keep-order if the events "
-                   "happened in this order",
-                   run->row_count, spool.FormatLines({run->first_line_number}),
-                   spool.FormatLines({run->last_line_number}),
-                   run->label ? "positive" : "negative");
+  const bool is_sorted = !spool.times().empty() && plan.files.front().record.is_shuffled == 0;
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the files are grouped by label, which would bias every score: the {} rows from "
+      "{} to {} are all {}. Put both labels into one file, in time order or with "
+      "--shuffle, which does not mix files; or pass {}",
+      run->row_count, spool.FormatLines({run->first_line_number}),
+      spool.FormatLines({run->last_line_number}), run->label ? "positive" : "negative",
+      is_sorted ? kTimeOrderAdvice : "--keep-order if the events happened in this order");
 }
 
 Status CheckRowOrder(const RowSpool& spool, const SpooledFile& file, const FilePlan& plan) {
@@ -87,9 +92,9 @@ Status CheckRowOrder(const RowSpool& spool, const SpooledFile& file, const FileP
   for (const uint64_t index : ListSendOrder(plan.record, spool.GetTimes(file))) {
     checker.AddRow(spool.GetLabel(file.begin + index), spool.GetLineNumber(file.begin + index));
   }
-  const Status status = checker.CheckOrder();
-  return plan.record.format == RunRecord::kSortedFormat ? AddContext(status, "in time order")
-                                                        : status;
+  if (plan.record.format != RunRecord::kSortedFormat) return checker.CheckOrder();
+  return AddContext(checker.CheckOrder(fmt::format("pass --shuffle, or {}", kTimeOrderAdvice)),
+                    "in time order");
 }
 
 Status CheckShuffledRows(const RowSpool& spool, const SpooledFile& file,

@@ -83,15 +83,14 @@ std::optional<LabelOrderChecker::Run> LabelOrderChecker::FindGroup() const {
   return std::nullopt;
 }
 
-Status LabelOrderChecker::CheckOrder() const {
+Status LabelOrderChecker::CheckOrder(std::string_view advice) const {
   const std::optional<Run> run = FindGroup();
   if (!run) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,
                    "the file is grouped by label, which would bias every score: lines {} to {} "
-                   "hold {} of the {} {} rows, and no other; pass --shuffle, or --keep-order if "
-                   "the events happened in this order",
+                   "hold {} of the {} {} rows, and no other; {}",
                    run->first_line_number, run->last_line_number, run->row_count,
-                   row_counts_[run->label], run->label ? "positive" : "negative");
+                   row_counts_[run->label], run->label ? "positive" : "negative", advice);
 }
 
 }  // namespace neurocut::tools

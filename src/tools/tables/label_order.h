@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <string_view>
 
 #include "base/status.h"
 #include "tools/tables/label_run_limits.h"
@@ -26,8 +27,10 @@ class LabelOrderChecker {
   // Returns a run that a random order would not have, and that is long enough to matter. A run
   // of the rarer label is exempt if the rows' own drafted limit allows it and mixed rows follow it.
   std::optional<Run> FindGroup() const;
-  // Fails if there is such a run.
-  Status CheckOrder() const;
+  // Fails if there is such a run. The error ends in `advice`.
+  Status CheckOrder(
+      std::string_view advice =
+          "pass --shuffle, or --keep-order if the events happened in this order") const;
   // For the last rows of a file that has `file_row_counts` by label, if only they are shuffled.
   // Fails for such a run whose label would still be over twice as common as in the file.
   Status CheckShuffle(std::array<uint64_t, 2> file_row_counts) const;

@@ -123,8 +123,10 @@ TEST_F(TimeOrderTest, GroupsOfOneLabelAreJudgedAfterTheSort) {
   EXPECT_EQ(GetMaxDisplacement(), 0);
   rows = MakeEvents(300);
   for (Event& event : rows) event.time += event.label ? 1000 : 0;
-  EXPECT_THAT(GetRefusal("b.csv", rows, with_times),
-              HasSubstr("in time order: the file is grouped by label"));
+  EXPECT_THAT(
+      GetRefusal("b.csv", rows, with_times),
+      testing::AllOf(HasSubstr("in time order: the file is grouped by label"),
+                     HasSubstr("--assume complete"), testing::Not(HasSubstr("--keep-order"))));
   EXPECT_EQ(Train("b.csv", rows, {.table = table, .statements = {"complete"}}), OkStatus());
 }
 
