@@ -52,14 +52,18 @@ void CopyPlanner::CheckNextState(const wire::AdminState& state, const wire::Reco
 
 void CopyPlanner::PlanCopies(PartitionId partition, const wire::StateId& state,
                              const std::vector<NodeId>& holders, bool is_snapshot, bool is_newest) {
+  // A slow disk may be a source, but a removal waits for copies on other disks.
+  std::vector<NodeId> counted_holders = holders;
+  std::erase_if(counted_holders, [this](NodeId holder) {
+    return topology_.IsOutgoing(holder) || inventory_.HasStalledDisk(holder);
+  });
   // The fallback is soon replaced, so it gets only the copies that a complete checkpoint needs.
-  if (!is_snapshot && inventory_.SpansRequiredDomains(holders)) return;
+  if (!is_snapshot && inventory_.SpansRequiredDomains(counted_holders)) return;
   const std::vector<NodeId> servers = checkpoints_.ListCheckpointReplicas(partition);
   // A copy stays in its group when other members come to write the checkpoints.
   std::vector<NodeId> regular_holders;
   std::vector<NodeId> stand_ins;
-  for (const NodeId holder : holders) {
-    if (topology_.IsOutgoing(holder)) continue;
+  for (const NodeId holder : counted_holders) {
     const bool is_regular =
         topology_.GetPartition(holder) == partition || std::ranges::count(servers, holder) != 0;
     (is_regular ? regular_holders : stand_ins).push_back(holder);

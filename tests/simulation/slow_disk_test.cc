@@ -1,5 +1,6 @@
 // Checkpoint disks that are slow or hang, while the old values of steps fill the memory budget.
 #include "tests/simulation/admin_scenario.h"
+#include "tests/simulation/node_changes.h"
 #include "tests/simulation/unchecked_run.h"
 
 namespace neurocut::simulation {
@@ -65,6 +66,30 @@ TEST(SlowDiskTest, TrainingAndCheckpointsContinue) {
     run.cluster.GetMachine(NodeId(0)).disk_slowdown = 1;
   };
   ClusterOptions options = MakeOptions(2, 2);
+  options.tuning.steps.base_step_memory_bytes = 42'000'000;
+  RunScenario(options, run_scenario, 1, [](uint64_t) { return MakeDenseModel(2, 500); });
+}
+
+TEST(SlowDiskTest, RemovalCopiesASnapshotToAWorkingDisk) {
+  const auto run_scenario = [&](Simulation& run) {
+    AdminClient admin(run);
+    NodeChanges changes(run, admin);
+    CreateSnapshot(run, admin);  // The last three servers write it.
+    run.cluster.GetMachine(NodeId(3)).disk_slowdown = 120;
+    const LogRecorder log(run.cluster);
+    ASSERT_TRUE(
+        run.scheduler.RunUntil([&] { return log.CountLines(kAbandonmentMessage) != 0; }, 60s));
+    run.scheduler.RunFor(1s);
+    ASSERT_EQ(FetchReport(run).nodes(3).lag_reason(), "slow disk");
+    wire::ConfigurationChange change;
+    change.add_removed_names("server-2");
+    admin.Commit(MakeChangeRequest(change));
+    EXPECT_TRUE(run.scheduler.RunUntil(
+        [&] { return changes.reached_states().contains(runtime::NodeState::kRemoved); }, 20s));
+    run.cluster.GetMachine(NodeId(3)).disk_slowdown = 1;
+  };
+  ClusterOptions options = MakeOptions(1, 4);
+  options.max_added_node_count = 1;
   options.tuning.steps.base_step_memory_bytes = 42'000'000;
   RunScenario(options, run_scenario, 1, [](uint64_t) { return MakeDenseModel(2, 500); });
 }
