@@ -63,6 +63,41 @@ def test_leftover_bare_majority_option_loses_no_commit(configure_cluster):
     check_batch_is_kept(cluster.get_gateway(2), make_batch(1), cluster_id)
 
 
+class AcceptingCluster(FaultCluster):
+    accepted_cluster_id = None
+
+    def get_node_options(self, name):
+        cluster_id = self.accepted_cluster_id if name.startswith("controller") else None
+        return super().get_node_options(name) | {"accept_lost_commits": cluster_id}
+
+
+def test_leftover_acceptance_does_not_start_empty_directories(configure_cluster):
+    cluster = configure_cluster(AcceptingCluster)
+    gateway = cluster.get_gateway()
+    cluster.start()
+    cluster.accepted_cluster_id = gateway.get_status()["cluster_id"]
+    cluster.stop()
+    cluster.start_nodes(*cluster.nodes)
+    wait_until(
+        lambda: gateway.get_status()["cluster_id"] != cluster.accepted_cluster_id,
+        "the cluster has a new id",
+    )
+    wait_until(lambda: gateway.train_batch(make_batch(0)), "a batch is acknowledged")
+    cluster.stop()
+    (cluster.directory / "data").rename(cluster.directory / "unmounted-data")
+    cluster.start_nodes(*cluster.nodes)
+
+    def is_serving():
+        try:
+            return is_scoring(gateway)
+        except OSError:  # A gateway closes its connections when the cluster id changes.
+            return False
+
+    check_promise(
+        not poll_condition(is_serving, START_TIMEOUT_SECONDS), "the untrained model is served"
+    )
+
+
 def test_backup_that_is_restored_in_place_reuses_no_version(configure_cluster, tmp_path):
     """Only a periodic write of log/origin after the backup, every 10 s, reveals the restore."""
     cluster = configure_cluster()
