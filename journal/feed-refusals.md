@@ -89,7 +89,7 @@ A model that had not written the change tested it, and found these faults. Each 
 | Fault | Fix |
 |---|---|
 | A wave of 20% on one terminal was 76% of its partition's rows, and stopped that partition. | `ingest` declares such a batch complete if the concurrent batches of all its partitions have the share of a wave. Letting good rows raise the cluster's limit instead would admit 150 plain chargebacks. A process that reads only the attacked partition still stops. |
-| With a twentieth of the good rows at the weight 20, a dead feed was refused 20 times too late: 169 caught frauds became 3. | Open. Counting the run by the batch's mean weight stopped it in time, but then refused traffic whose weights are amounts after 65 rows. A fix needs the run's weight and the usual weight of a fraud in the record; time ran out. |
+| With a twentieth of the good rows at the weight 20, a dead feed was refused 20 times too late: 169 caught frauds became 3. | The record has the frauds' mean weight, and the limit is divided by the ratio of the batch's mean weight to it. Four times the longest run stays allowed. The batch's weight alone had refused traffic whose weights are amounts after 65 rows. |
 | With amounts as weights, one large fraud was refused as a backlog. | A batch's share is by weight, but its surplus is in rows. |
 | `train` learned a backlog in 50 small files, or behind 5,000 ordinary rows. | The batches of files add to the surplus, and a file without event times may have no stretch with a surplus of over 150. |
 | An upgraded cluster refused a run like those of its history. | Without a balance, the longest run counts as a quarter of the limit on runs. Until that has decayed, over some thousand frauds, a dead feed is stopped only by that limit. |

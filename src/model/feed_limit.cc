@@ -28,6 +28,8 @@ constexpr uint64_t kMaxLiveBatchRows = 2;
 
 // A batch with this many rarer rows halves longest_run_rows.
 constexpr double kRunHalvingRows = 2000;
+// With fewer rarer rows, neither their mean weight nor the longest run between them is known.
+constexpr double kMinWeighedRows = 50;
 
 double GetBurstRows(const FeedLimit& limit) {
   return static_cast<double>(std::max(limit.burst_rows, kMinFeedBurstRows));
@@ -61,9 +63,13 @@ bool FeedBalance::AdmitsRows(const FeedLimit& limit, LabelRowCounts row_counts) 
           surplus_rows + added_rows <= GetBurstRows(limit));
 }
 
-uint64_t FeedBalance::ComputeMaxCommonRun(const FeedLimit& limit, uint64_t max_run) const {
+uint64_t FeedBalance::ComputeMaxCommonRun(const FeedLimit& limit, uint64_t max_run, double row_weight) const {
   if (limit.burst_rows == 0) return max_run;
-  const double row_count = std::max(static_cast<double>(max_run) / kLongestRunMargin + 1,
+  // Downsampling raises the weight of one label, whereas amounts raise that of both.
+  const double sampling_factor = weighed_rows >= kMinWeighedRows && mean_weight > 0
+                                     ? std::max(1.0, row_weight / mean_weight)
+                                     : 1;
+  const double row_count = std::max(static_cast<double>(max_run) / kLongestRunMargin / sampling_factor + 1,
                                     kLongestRunMargin * longest_run_rows);
   return static_cast<uint64_t>(std::min(row_count, static_cast<double>(max_run)));
 }
@@ -92,6 +98,13 @@ void FeedBalance::AddRows(const FeedLimit& limit, LabelRowCounts row_counts, boo
                                          kMaxCreditRows) /
                                   (1 + rare_rows / kCreditHalvingRows);
   longest_run_rows /= 1 + rare_rows / kRunHalvingRows;
+}
+
+void FeedBalance::AddRareWeights(uint64_t row_count, uint64_t weight_sum) {
+  if (row_count == 0) return;
+  const double total_rows = weighed_rows + static_cast<double>(row_count);
+  mean_weight = (mean_weight * weighed_rows + static_cast<double>(weight_sum)) / total_rows;
+  weighed_rows = std::min(total_rows, kRunHalvingRows);
 }
 
 void FeedBalance::AddCommonRun(uint64_t row_count) {

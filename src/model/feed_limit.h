@@ -48,16 +48,22 @@ struct FeedBalance {
   // Set once surplus_rows is over half its limit, until it is repaid at the usual odds. Otherwise a
   // few common rows from other producers would let a refused backlog continue.
   bool has_backlog = false;
+  // The mean weight of about the last weighed_rows rows of the rarer label.
+  double weighed_rows = 0;
+  double mean_weight = 0;
 
   // The largest surplus that the next batch may have.
   double CountAvailableRows(const FeedLimit& limit) const;
   // Whether a batch with these rows is within the limit on the rarer label.
   bool AdmitsRows(const FeedLimit& limit, LabelRowCounts row_counts) const;
   // The longest run of the common label that batches without a rarer row may make, or 0 for no
-  // limit. `max_run` is the limit on all runs of that label, and is never exceeded.
-  uint64_t ComputeMaxCommonRun(const FeedLimit& limit, uint64_t max_run) const;
+  // limit. `max_run` is the limit on all runs of that label, and is never exceeded. It is lower if
+  // `row_weight`, the mean of the run's rows, shows that each stands for several.
+  uint64_t ComputeMaxCommonRun(const FeedLimit& limit, uint64_t max_run,
+                               double row_weight = 0) const;
   // Rows that are known to be complete add no surplus.
   void AddRows(const FeedLimit& limit, LabelRowCounts row_counts, bool is_complete = false);
+  void AddRareWeights(uint64_t row_count, uint64_t weight_sum);
   void AddCommonRun(uint64_t row_count);
   bool operator==(const FeedBalance&) const = default;
 };

@@ -33,7 +33,9 @@ FeedBalance ReadFeedBalance(TomlReader& reader) {
           .credit_rows = read_rows("guards.feed_credit_rows", 0),
           .recent_rows = read_rows("guards.feed_recent_rows", 0),
           .longest_run_rows = read_rows("guards.feed_longest_run_rows", 0),
-          .has_backlog = reader.ReadBoolean("guards.feed_has_backlog").value_or(false)};
+          .has_backlog = reader.ReadBoolean("guards.feed_has_backlog").value_or(false),
+          .weighed_rows = read_rows("guards.feed_weighed_rows", 0),
+          .mean_weight = read_rows("guards.feed_mean_weight", 0)};
 }
 
 }  // namespace
@@ -96,9 +98,10 @@ std::string FormatGuardSettings(const GuardSettings& guards) {
   if (const FeedBalance& balance = guards.initial_feed_balance; balance != FeedBalance()) {
     text += fmt::format(
         "feed_surplus_rows = {}\nfeed_credit_rows = {}\nfeed_recent_rows = {}\n"
-        "feed_longest_run_rows = {}\nfeed_has_backlog = {}\n",
+        "feed_longest_run_rows = {}\nfeed_has_backlog = {}\n"
+        "feed_weighed_rows = {}\nfeed_mean_weight = {}\n",
         balance.surplus_rows, balance.credit_rows, balance.recent_rows, balance.longest_run_rows,
-        balance.has_backlog);
+        balance.has_backlog, balance.weighed_rows, balance.mean_weight);
   }
   return text.empty() ? text : "\n[guards]\n" + text;
 }

@@ -96,7 +96,9 @@ model::FeedBalance ReadFeedBalance(const wire::FeedBalance& message) {
           .credit_rows = message.credit_rows(),
           .recent_rows = message.recent_rows(),
           .longest_run_rows = message.longest_run_rows(),
-          .has_backlog = message.has_backlog()};
+          .has_backlog = message.has_backlog(),
+ .weighed_rows = message.weighed_rows(),
+ .mean_weight = message.mean_weight()};
 }
 
 void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance) {
@@ -107,6 +109,8 @@ void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance) {
   message.set_recent_rows(balance.recent_rows);
   message.set_longest_run_rows(balance.longest_run_rows);
   message.set_has_backlog(balance.has_backlog);
+  message.set_weighed_rows(balance.weighed_rows);
+  message.set_mean_weight(balance.mean_weight);
 }
 
 model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message) {

@@ -18,6 +18,19 @@ model::LabelRowCounts GetRowCounts(const model::FeedLimit& limit, const LoggedBa
                               batch.header.row_count());
 }
 
+struct LabelSums {
+  uint64_t row_count = 0;
+  uint64_t weight_sum = 0;
+};
+
+// Both are 0 for the batch of a gateway that does not count its labels.
+LabelSums GetLabelSums(const LoggedBatch& batch, bool label) {
+  const wire::LabelRunSummary& runs = batch.label_runs;
+  if (!runs.has_positive_label_count()) return {};
+  if (label) return {runs.positive_label_count(), runs.positive_row_count()};
+  return {batch.header.row_count() - runs.positive_label_count(), runs.negative_row_count()};
+}
+
 // Returns the run that `run` makes with the first rows of a batch.
 model::LabelRun JoinFirstRun(model::LabelRun run, const wire::LabelRunSummary& runs) {
   run.AppendRows(runs.first_run().label(), runs.first_run().row_count());
@@ -47,6 +60,7 @@ wire::LabelRunSummary SummarizeLabels(std::string_view labels, std::span<const f
   const model::LabelRowCounts row_counts = model::CountWeightedRows(labels, weights);
   summary.set_negative_row_count(row_counts[0]);
   summary.set_positive_row_count(row_counts[1]);
+  summary.set_positive_label_count(labels.size() - std::ranges::count(labels, '\0'));
   return summary;
 }
 
@@ -76,13 +90,15 @@ void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
     uint64_t row_count = label ? runs.longest_positive_run() : runs.longest_negative_run();
     // Nor is a run that has reached the limit, because a refusal has probably ended it.
     const uint64_t next_row_count = run_.row_count + batch.header.row_count();
-    if (is_checked || run_.label != label || !ExceedsCommonRunLimit(next_row_count)) {
+    if (is_checked || run_.label != label || !ExceedsCommonRunLimit(next_row_count, batch)) {
       for (const model::LabelRun run : {run_, joined_run}) {
         if (run.label == label) row_count = std::max(row_count, run.row_count);
       }
     }
     feed_balance_.AddCommonRun(row_count);
   }
+  const LabelSums rare_sums = GetLabelSums(batch, feed_limit_.label);
+  feed_balance_.AddRareWeights(rare_sums.row_count, rare_sums.weight_sum);
   feed_balance_.AddRows(feed_limit_, GetRowCounts(feed_limit_, batch), runs.is_complete());
   // A file's wave may be of any size. Like a refused backlog, it must leave room for live frauds.
   if (batch.header.has_file_rows()) {
@@ -131,9 +147,15 @@ Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
   return batch.header.has_file_rows() ? OkStatus() : CheckFeedLimit(batch);
 }
 
-bool LabelRunAdmission::ExceedsCommonRunLimit(uint64_t row_count) const {
-  const uint64_t max_run =
-      feed_balance_.ComputeMaxCommonRun(feed_limit_, limits_[!feed_limit_.label]);
+uint64_t LabelRunAdmission::ComputeMaxCommonRun(const LoggedBatch& batch) const {
+  const auto [row_count, weight_sum] = GetLabelSums(batch, !feed_limit_.label);
+  const double row_weight =
+      row_count == 0 ? 0 : static_cast<double>(weight_sum) / static_cast<double>(row_count);
+  return feed_balance_.ComputeMaxCommonRun(feed_limit_, limits_[!feed_limit_.label], row_weight);
+}
+
+bool LabelRunAdmission::ExceedsCommonRunLimit(uint64_t row_count, const LoggedBatch& batch) const {
+  const uint64_t max_run = ComputeMaxCommonRun(batch);
   return max_run != 0 && row_count > max_run;
 }
 
@@ -154,7 +176,7 @@ Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
   }
   const model::LabelRun run = JoinFirstRun(run_, batch.label_runs);
   if (batch.label_runs.has_last_run() || run.label == rare_label ||
-      !ExceedsCommonRunLimit(run.row_count)) {
+      !ExceedsCommonRunLimit(run.row_count, batch)) {
     return OkStatus();
   }
   return MakeError(
@@ -166,7 +188,7 @@ Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
       "guards set --max-{1}-run 0` (admin action set_run_limits). {5}",
       model::kLabelNames[rare_label], model::kLabelNames[!rare_label], run.row_count,
       static_cast<double>(run.row_count) * feed_limit_.GetUsualOdds(),
-      feed_balance_.ComputeMaxCommonRun(feed_limit_, limits_[!rare_label]), kDeclarationAdvice);
+      ComputeMaxCommonRun(batch), kDeclarationAdvice);
 }
 
 }  // namespace neurocut::training

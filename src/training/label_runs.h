@@ -47,7 +47,9 @@ class LabelRunAdmission {
   std::vector<size_t> FindExcessBatches(std::span<const LoggedBatch> batches) const;
 
  private:
-  bool ExceedsCommonRunLimit(uint64_t row_count) const;
+  // For a run of rows like those of `batch`.
+  uint64_t ComputeMaxCommonRun(const LoggedBatch& batch) const;
+  bool ExceedsCommonRunLimit(uint64_t row_count, const LoggedBatch& batch) const;
   Status CheckFeedLimit(const LoggedBatch& batch) const;
 
   model::LabelRunLimits limits_{};

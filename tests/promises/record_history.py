@@ -21,6 +21,7 @@ from training_workload import TrainingWorkload
 # The limits of all request kinds together keep the connections below 1,024 file descriptors.
 MAX_TRAINING_TASK_COUNT = 150
 MAX_READ_TASK_COUNT = 20
+MIN_FINAL_COMMIT_COUNT = 3
 
 
 class Recorder:
@@ -54,9 +55,14 @@ class Recorder:
         """Resolves all batches, then reads a score and the status from every gateway.
 
         Repeats if applied_rows changes meanwhile, because an abandoned batch may commit late.
+        Commits must advance between the rounds, or such a batch could outlast both in a stall.
         """
         previous_row_counts, row_counts = None, []
         while row_counts != previous_row_counts:
+            min_version = self._client.highest_version + MIN_FINAL_COMMIT_COUNT
+            while self._client.highest_version < min_version:
+                await self._read_status(0)
+                await asyncio.sleep(0.05)
             for producer_id in self._training.get_producer_ids():
                 while not await self._training.resolve_batches(producer_id):
                     await asyncio.sleep(0.05)

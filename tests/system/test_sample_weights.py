@@ -90,17 +90,19 @@ def test_heavy_rows_do_not_bypass_the_feed_limit(start_cluster, tmp_path):
     gateway.train_batch(make_batch(1, row_count=2) | {"labels": [1, 0], "weights": [1000, 1]})
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a run counts rows, not weights"
-)
 def test_sampled_stream_without_chargebacks_stops_as_early_as_a_whole_one(start_cluster, tmp_path):
     sample = downsample_negatives(make_labelled_rows(1, 20_000), 10)
     path, model_path = write_rows(tmp_path / "a.jsonl", sample), tmp_path / "model.toml"
     model_path.write_text(run_neurocut("draft", path, label="fraud", weight_column="weight").stdout)
-    gateway = start_cluster(model=model_path, servers=1).get_gateway()
-    batch = make_batch(0, row_count=500) | {"labels": [0] * 500, "weights": [10] * 500}
-    if gateway.send_until_decided("/v1/train", batch).status_code == 200:
-        pytest.fail("the good rows of about 130 frauds were learned without any of them")
+    cluster = start_cluster(model=model_path, servers=1)
+    cluster.run_client("train", path, label="fraud", weight_column="weight")
+    gateway = cluster.get_gateway()
+    # With the weight 10, these are the good rows of about 130 frauds.
+    batch = make_batch(0, row_count=500) | {"labels": [0] * 500}
+    response = gateway.send_until_decided("/v1/train", batch | {"weights": [10] * 500})
+    assert response.status_code == 409
+    assert response.body["error"]["code"] == "label_run_exceeded"
+    gateway.train_batch(batch)
 
 
 def test_a_weight_is_part_of_a_row_in_a_file(start_cluster, tmp_path):
