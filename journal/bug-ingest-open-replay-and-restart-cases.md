@@ -4,7 +4,6 @@ Found by a model testing `ingest`. No fix was attempted in code, since each need
 
 | How it showed | Cause | What a fix needs | Test |
 |---|---|---|---|
-| After a run with a later `--start-time`, a replay omitted 10 of 20 learned rows, and exited with 0. | The stream stores only its last start time, and applies it to all offsets. | Each partition's offset at each change of the start time. Recording the skipped offsets instead would exceed a producer's 4,096 ranges if times are unordered. | `test_replay_learns_the_rows_from_before_a_later_start_time` |
 | A stream whose first run had learned nothing repeated all 20 rows of a file that was trained afterwards. | The check for learned files runs only before the options are stored. | A record of the files that a statement has covered. Repeating the check without it would ask for `--assume new` again at each start. | `test_stream_without_learned_rows_repeats_no_file_that_was_trained_since` |
 | Offsets were learned after their `--skip-offsets` was withdrawn during a pause, but a replay omitted them. | The skip is recorded before the batch that claims the offsets. | One atomic commit of both. In the other order, a crash would let a replay learn skipped rows. | `test_replay_learns_the_offsets_of_a_skip_that_was_never_applied` |
 | A valid label followed its truncated copy, but the row became a dead letter. | An unreadable label is stored with its partition's latest time, which can be after the valid one's. | The labels' offsets in the table. Letting any later label win makes the table's merge operator non-associative. | `test_resent_label_with_an_earlier_time_replaces_its_damaged_copy` |

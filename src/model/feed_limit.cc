@@ -63,14 +63,16 @@ bool FeedBalance::AdmitsRows(const FeedLimit& limit, LabelRowCounts row_counts) 
           surplus_rows + added_rows <= GetBurstRows(limit));
 }
 
-uint64_t FeedBalance::ComputeMaxCommonRun(const FeedLimit& limit, uint64_t max_run, double row_weight) const {
+uint64_t FeedBalance::ComputeMaxCommonRun(const FeedLimit& limit, uint64_t max_run,
+                                          double row_weight) const {
   if (limit.burst_rows == 0) return max_run;
   // Downsampling raises the weight of one label, whereas amounts raise that of both.
   const double sampling_factor = weighed_rows >= kMinWeighedRows && mean_weight > 0
                                      ? std::max(1.0, row_weight / mean_weight)
                                      : 1;
-  const double row_count = std::max(static_cast<double>(max_run) / kLongestRunMargin / sampling_factor + 1,
-                                    kLongestRunMargin * longest_run_rows);
+  const double row_count =
+      std::max(static_cast<double>(max_run) / kLongestRunMargin / sampling_factor + 1,
+               kLongestRunMargin * longest_run_rows);
   return static_cast<uint64_t>(std::min(row_count, static_cast<double>(max_run)));
 }
 

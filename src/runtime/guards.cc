@@ -97,8 +97,8 @@ model::FeedBalance ReadFeedBalance(const wire::FeedBalance& message) {
           .recent_rows = message.recent_rows(),
           .longest_run_rows = message.longest_run_rows(),
           .has_backlog = message.has_backlog(),
- .weighed_rows = message.weighed_rows(),
- .mean_weight = message.mean_weight()};
+          .weighed_rows = message.weighed_rows(),
+          .mean_weight = message.mean_weight()};
 }
 
 void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance) {

@@ -187,8 +187,8 @@ Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
       "nothing was applied. Send the {0} rows of that period, or lift the limit with `neurocut "
       "guards set --max-{1}-run 0` (admin action set_run_limits). {5}",
       model::kLabelNames[rare_label], model::kLabelNames[!rare_label], run.row_count,
-      static_cast<double>(run.row_count) * feed_limit_.GetUsualOdds(),
-      ComputeMaxCommonRun(batch), kDeclarationAdvice);
+      static_cast<double>(run.row_count) * feed_limit_.GetUsualOdds(), ComputeMaxCommonRun(batch),
+      kDeclarationAdvice);
 }
 
 }  // namespace neurocut::training

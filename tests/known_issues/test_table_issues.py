@@ -15,19 +15,18 @@ def draft_model(directory, rows):
     return run_neurocut("draft", write_table(directory / "draft.csv", rows), label="fraud").stdout
 
 
-def test_spellings_of_a_multiplier_get_one_score(start_cluster, tmp_path):
+def test_version_after_a_series_from_minor_0_is_not_scored_as_an_old_one(start_cluster, tmp_path):
     generator = random.Random(1)
-    multipliers = generator.choices([1.0] * 4 + [1.1, 1.2, 1.3, 1.4, 1.5], k=10_000)
+    minors = [generator.randrange(10) for _ in range(10_000)]
     rows = [
-        {"surge": value, "fraud": int(generator.random() < 0.002 + (value - 1) ** 2)}
-        for value in multipliers
+        {"version": f"2.{minor}", "fraud": int(generator.random() < (0.7 if minor < 2 else 0.01))}
+        for minor in minors
     ]
     cluster = start_cluster(draft_model(tmp_path, rows))
     cluster.run_client("train", tmp_path / "draft.csv", label="fraud")
-    # The JSON libraries of JavaScript and Go write 1.0 as 1.
-    scores = cluster.get_gateway().score_rows([{"surge": 1.0}, {"surge": 1}])["scores"]
-    assert scores[0] < 0.01
-    check_promise(scores[0] == scores[1], f"1.0 and 1 have the scores {scores}")
+    scores = cluster.get_gateway().score_rows([{"version": "2.1"}, {"version": "2.10"}])["scores"]
+    assert scores[0] > 0.4
+    check_promise(scores[1] < scores[0], f"2.1 and 2.10 have the scores {scores}")
 
 
 def test_evenly_spread_quantity_of_a_small_draft_is_learned(start_cluster, tmp_path):

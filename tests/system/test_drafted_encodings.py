@@ -69,6 +69,18 @@ def test_a_new_version_is_not_scored_as_the_oldest(train_draft):
     assert scores[1] < 0.1
 
 
+def test_spellings_of_a_multiplier_get_one_score(train_draft):
+    generator = random.Random(1)
+    multipliers = generator.choices([1.0] * 4 + [1.1, 1.2, 1.3, 1.4, 1.5], k=10_000)
+    rows = [
+        {"surge": value, "fraud": int(generator.random() < 0.002 + (value - 1) ** 2)}
+        for value in multipliers
+    ]
+    # The JSON libraries of JavaScript and Go write 1.0 as 1.
+    scores = compute_scores(train_draft(rows), [{"surge": 1.0}, {"surge": 1}])
+    assert scores[0] == scores[1] < 0.01
+
+
 def test_spellings_of_one_instant_get_one_score(train_draft):
     generator = random.Random(1)
     start = datetime.datetime(2024, 3, 1, tzinfo=TOKYO)

@@ -187,6 +187,15 @@ void PartitionFeed::AddMessage(KafkaMessage message, StatusOr<Transaction> trans
   } else if (context_.options.time_field.empty() && message.timestamp_ms() <= 0) {
     // The parser knows only the options, and so not that the stream has a stored start time.
     AddMalformedMessage({std::move(message), kMissingTimestampCause});
+  } else if (segments_.front().generation > 0 && context_.record.HasUncertainStartTime()) {
+    StopAt(
+        message.offset(),
+        MakeError(StatusCode::kInvalidArgument,
+                  "offset {}: this undone row precedes the stream's last start time, but may have "
+                  "been learned under an earlier one. To skip such rows, give --start-time {}. To "
+                  "learn them, give --start-time {}, and --skip-offsets for any that were skipped",
+                  message.offset(), FormatEventTime(start_time),
+                  FormatEventTime(transaction->first_time)));
   } else if (transaction->time < start_time) {
     ++open_batch_.skipped_offset_count;
     ++open_batch_end_;

@@ -95,6 +95,7 @@ Status StreamRecord::CheckOptions() {
                      options_.stream_name, fmt::join(names, ", "), stored.revision + 1);
   }
   stored_options_ = stored;
+  has_changed_options_ = producer.ranges.back().last > 0;
   return OkStatus();
 }
 

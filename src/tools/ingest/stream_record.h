@@ -76,6 +76,8 @@ class StreamRecord {
   Status CheckOptions();
   // Rows before it are skipped. Requires a successful CheckOptions.
   int64_t GetStartTime() const { return options_.start_time.value_or(stored_options_->start_time); }
+  // Whether that is a stored time, and rows may have been learned under an earlier one.
+  bool HasUncertainStartTime() const { return !options_.start_time && has_changed_options_; }
   // Whether a rollback that the options do not decide has undone offsets of any partition.
   StatusOr<bool> FetchHasUndecidedRollback();
   // Fails if a partition was last learned with a weight field, and the options have neither one nor
@@ -113,7 +115,8 @@ class StreamRecord {
   BlockingClient& client_;
   BrokerQueries& brokers_;
   std::optional<StreamOptions> stored_options_;  // Set by a successful CheckOptions.
-  uint64_t checked_rollback_version_ = 0;        // It has left no undone offsets.
+  bool has_changed_options_ = false;
+  uint64_t checked_rollback_version_ = 0;  // It has left no undone offsets.
 };
 
 // Whether the same action may succeed later, with no change of this process's options.

@@ -1,7 +1,9 @@
 #include "tools/inspect/version_numbers.h"
 
+#include <algorithm>
 #include <charconv>
 #include <optional>
+#include <ranges>
 
 namespace neurocut::tools {
 namespace {
@@ -34,6 +36,9 @@ void VersionNumberDetector::AddCell(std::string_view text) {
 
 bool VersionNumberDetector::HasVersionNumbers() const {
   if (has_other_cells_) return false;
+  // Many JSON libraries write the quantity 1.0 as 1, which a verbatim field would not recognize.
+  const auto minors = versions_ | std::views::values;
+  if (std::ranges::count(minors, 0U) != 0 && std::ranges::max(minors) < 10) return false;
   size_t successor_count = 0;
   for (const auto& [major, minor] : versions_) {
     const bool has_successor = versions_.contains({major, minor + 1});

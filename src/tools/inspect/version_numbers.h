@@ -15,7 +15,8 @@ class VersionNumberDetector {
   void AddCell(std::string_view text);
 
   // Whether all cells have the form MAJOR.MINOR, and their few values mostly count up by one minor
-  // version, without a carry from .9 to the next major one.
+  // version, without a carry from .9 to the next major one. A minor version 0 needs one of 10 or
+  // more beside it.
   bool HasVersionNumbers() const;
 
  private:

@@ -52,7 +52,6 @@ def test_stored_start_time_skips_no_message_without_a_timestamp(stream):
     assert stream.fetch_ranges() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last start time is stored")
 def test_replay_learns_the_rows_from_before_a_later_start_time(stream):
     (partition,) = stream.broker.create_topic("payments")
     partition.append_values(stream.rows.create_rows(10), START)
@@ -60,7 +59,11 @@ def test_replay_learns_the_rows_from_before_a_later_start_time(stream):
     partition.append_values(stream.rows.create_rows(10, is_expected=False), START + DAY)
     partition.append_values(stream.rows.create_rows(10), START + 2 * DAY)
     stream.run_ingest(start_time=START + 2 * DAY)
-    roll_back_and_replay(stream)
+    stream.cluster.run_client("rollback", to_version=0)
+    version = re.search(r"--replay-undone (\d+)", stream.run_ingest(exit_status=1))[1]
+    output = stream.run_ingest(replay_undone=version, exit_status=1)
+    start_time = re.search(r"To learn them, give --start-time (\S+),", output)[1]
+    stream.run_ingest(replay_undone=version, start_time=start_time, skip_offsets="payments:0:10-19")
     stream.check_model()
 
 

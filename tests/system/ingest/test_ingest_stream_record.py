@@ -73,7 +73,10 @@ def test_later_start_time_is_remembered_for_a_replay(stream):
     partition.append_values(stream.rows.create_rows(10), START + DAY)
     stream.run_ingest(start_time=START + DAY)
     stream.cluster.run_client("rollback", to_version=0)
-    stream.run_ingest(replay_undone=find_replay_version(stream.run_ingest(exit_status=1)))
+    version = find_replay_version(stream.run_ingest(exit_status=1))
+    output = stream.run_ingest(replay_undone=version, exit_status=1)
+    start_time = re.search(r"To skip such rows, give --start-time (\S+)\. ", output)[1]
+    stream.run_ingest(replay_undone=version, start_time=start_time)
     stream.check_model()
 
 

@@ -135,6 +135,7 @@ TEST(DraftSettingsTest, OnlyFractionsThatCountLikeVersionsAreVerbatim) {
   EXPECT_TRUE(is_verbatim({"2.9", "2.10", "2.11", "3.0", "3.1"}));
   EXPECT_FALSE(is_verbatim({"2.8", "2.9", "3.0", "3.1"}));
   EXPECT_FALSE(is_verbatim({"1.0", "1.5", "2.0", "2.5"}));
+  EXPECT_FALSE(is_verbatim({"1.0", "1.1", "1.2", "1.3"}));
   EXPECT_FALSE(is_verbatim({"0.1", "0.2", "0.3"}));
   EXPECT_FALSE(is_verbatim({"4.99", "9.99", "19.99"}));
 }
