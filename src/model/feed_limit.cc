@@ -76,6 +76,14 @@ uint64_t FeedBalance::ComputeMaxCommonRun(const FeedLimit& limit, uint64_t max_r
   return static_cast<uint64_t>(std::min(row_count, static_cast<double>(max_run)));
 }
 
+bool FeedBalance::IsClassWeightedWave(bool rare_label, LabelRowCounts row_counts,
+                                      LabelRowCounts weight_sums) const {
+  const double max_rare_rows = kMaxWaveOdds * static_cast<double>(row_counts[!rare_label]);
+  return weighed_rows >= kMinWeighedRows &&
+         static_cast<double>(row_counts[rare_label]) <= max_rare_rows &&
+         static_cast<double>(weight_sums[rare_label]) <= max_rare_rows * mean_weight;
+}
+
 void FeedBalance::AddRows(const FeedLimit& limit, LabelRowCounts row_counts, bool is_complete) {
   if (limit.burst_rows == 0) {
     *this = {};

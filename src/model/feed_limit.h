@@ -61,6 +61,10 @@ struct FeedBalance {
   // `row_weight`, the mean of the run's rows, shows that each stands for several.
   uint64_t ComputeMaxCommonRun(const FeedLimit& limit, uint64_t max_run,
                                double row_weight = 0) const;
+  // Whether rows with these counts and sums of weights have the share of an attack wave, both by
+  // count and by weight, once the usual weight of the rarer label, its class weight, is taken out.
+  bool IsClassWeightedWave(bool rare_label, LabelRowCounts row_counts,
+                           LabelRowCounts weight_sums) const;
   // Rows that are known to be complete add no surplus.
   void AddRows(const FeedLimit& limit, LabelRowCounts row_counts, bool is_complete = false);
   void AddRareWeights(uint64_t row_count, uint64_t weight_sum);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "model/feed_rows.h"
 #include "model/sample_weights.h"
@@ -11,12 +12,6 @@ namespace neurocut::training {
 namespace {
 
 constexpr double kMaxFileSurplusShare = 0.75;  // Of FeedLimit::burst_rows.
-
-model::LabelRowCounts GetRowCounts(const model::FeedLimit& limit, const LoggedBatch& batch) {
-  const wire::LabelRunSummary& runs = batch.label_runs;
-  return model::CountFeedRows(limit, {runs.negative_row_count(), runs.positive_row_count()},
-                              batch.header.row_count());
-}
 
 struct LabelSums {
   uint64_t row_count = 0;
@@ -29,6 +24,19 @@ LabelSums GetLabelSums(const LoggedBatch& batch, bool label) {
   if (!runs.has_positive_label_count()) return {};
   if (label) return {runs.positive_label_count(), runs.positive_row_count()};
   return {batch.header.row_count() - runs.positive_label_count(), runs.negative_row_count()};
+}
+
+model::LabelRowCounts GetRowCounts(const model::FeedLimit& limit, const model::FeedBalance& balance,
+                                   const LoggedBatch& batch) {
+  const wire::LabelRunSummary& runs = batch.label_runs;
+  model::LabelRowCounts weight_sums{runs.negative_row_count(), runs.positive_row_count()};
+  const double surplus_rows = limit.CountSurplusRows(weight_sums);
+  const model::LabelRowCounts label_counts{GetLabelSums(batch, false).row_count,
+                                           GetLabelSums(batch, true).row_count};
+  if (surplus_rows > 0 && balance.IsClassWeightedWave(limit.label, label_counts, weight_sums)) {
+    weight_sums[limit.label] -= static_cast<uint64_t>(std::ceil(surplus_rows));
+  }
+  return model::CountFeedRows(limit, weight_sums, batch.header.row_count());
 }
 
 // Returns the run that `run` makes with the first rows of a batch.
@@ -73,7 +81,7 @@ bool LabelRunAdmission::IsNeverAdmitted(const LoggedBatch& batch) const {
   // A backlog is repaid only at the usual rate of the rarer label.
   const model::FeedBalance balance =
       feed_balance_.has_backlog &&
-              feed_limit_.CountSurplusRows(GetRowCounts(feed_limit_, batch)) > 0
+              feed_limit_.CountSurplusRows(GetRowCounts(feed_limit_, feed_balance_, batch)) > 0
           ? feed_balance_
           : model::MakeMaxFeedBalance();
   return !LabelRunAdmission(limits_, {}, feed_limit_, balance).CheckBatch(batch).ok();
@@ -98,8 +106,9 @@ void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
     feed_balance_.AddCommonRun(row_count);
   }
   const LabelSums rare_sums = GetLabelSums(batch, feed_limit_.label);
+  const model::LabelRowCounts row_counts = GetRowCounts(feed_limit_, feed_balance_, batch);
   feed_balance_.AddRareWeights(rare_sums.row_count, rare_sums.weight_sum);
-  feed_balance_.AddRows(feed_limit_, GetRowCounts(feed_limit_, batch), runs.is_complete());
+  feed_balance_.AddRows(feed_limit_, row_counts, runs.is_complete());
   // A file's wave may be of any size. Like a refused backlog, it must leave room for live frauds.
   if (batch.header.has_file_rows()) {
     const auto burst_rows =
@@ -161,7 +170,7 @@ bool LabelRunAdmission::ExceedsCommonRunLimit(uint64_t row_count, const LoggedBa
 
 Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
   const bool rare_label = feed_limit_.label;
-  const model::LabelRowCounts row_counts = GetRowCounts(feed_limit_, batch);
+  const model::LabelRowCounts row_counts = GetRowCounts(feed_limit_, feed_balance_, batch);
   if (!feed_balance_.AdmitsRows(feed_limit_, row_counts)) {
     return MakeError(
         StatusCode::kAlreadyExists,

@@ -1,31 +1,28 @@
 """Complete traffic that the feed limit refuses, and backlogs that it admits."""
 
-import os
 import random
-import subprocess
-import sys
-from pathlib import Path
 
 import pytest
-from feed_traffic import (
+from harness.feed_traffic import (
     add_times,
     add_wave,
     count_false_declines,
     find_refusal,
+    generate_backlog,
     generate_rows,
+    generate_wave_rows,
+    run_queue_consumers,
     split_by_terminal,
     start_trained_cluster,
-    write_rows,
 )
 from harness.ingest import Stream
 from harness.kafka_broker import ScriptedBroker
-from harness.processes import TIMEOUT_SECONDS, run_neurocut
+from harness.processes import TIMEOUT_SECONDS
 from known_issue import check_promise, known_issue
 
 pytestmark = known_issue
 
 HISTORY_ROW_COUNT = 10_000
-CLIENT_DIRECTORY = Path(__file__).parents[2] / "clients/python"
 MODEL_WITHOUT_GUARDS = """
 [features]
 categorical = ["terminal", "channel"]
@@ -70,21 +67,6 @@ def check_no_partition_stops(ingest):
     assert exit_status == 0, output
 
 
-def generate_wave_rows(generator):
-    rows = generate_rows(generator, 6000)
-    add_wave(generator, rows[2000:], 0.2)
-    return rows
-
-
-def generate_backlog(generator):
-    """900 chargebacks and 100 good rows."""
-    pool = generate_rows(generator, 90_000)
-    rows = [row for row in pool if row["fraud"]][:900]
-    rows += [row for row in pool if not row["fraud"]][:100]
-    generator.shuffle(rows)
-    return rows
-
-
 def test_attack_on_one_key_of_a_busy_topic_stops_no_partition(start_ingest, generator):
     rows = add_times(generate_wave_rows(generator), 0, 1 / 2000)
     _, ingest = start_ingest(split_by_terminal(rows, 12))
@@ -108,40 +90,10 @@ def test_partition_without_fraud_in_a_busy_topic_does_not_stop(start_ingest, gen
     check_no_partition_stops(ingest)
 
 
-def test_queue_consumers_learn_an_attack_on_one_key(
-    trained_cluster, tmp_path, resources, generator
-):
-    rows = generate_rows(generator, 8000)
-    add_wave(generator, rows[2000:], 0.25)
-    environment = os.environ | {
-        "PYTHONPATH": str(CLIENT_DIRECTORY),
-        "NEUROCUT_URL": trained_cluster.list_urls()[0],
-    }
-    processes = []
-    for index, partition_rows in enumerate(split_by_terminal(rows, 8)):
-        command = [
-            sys.executable,
-            CLIENT_DIRECTORY / "examples/consume_queue.py",
-            write_rows(tmp_path / f"queue-{index}.jsonl", partition_rows),
-            f"--producer-id=payments-{index}",
-            "--batch-rows=1000",  # With the default, the refusal depends on the interleaving.
-        ]
-        process = subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True)
-        processes.append(resources.enter_context(process))
-        resources.callback(process.kill)
-    for process in processes:
-        _, errors = process.communicate(timeout=TIMEOUT_SECONDS)
-        check_promise("label_run_exceeded" not in errors, errors)
-        assert process.returncode == 0, errors
-
-
-def test_attack_wave_with_class_weights_is_learned(start_cluster, tmp_path, generator):
-    rows = generate_rows(generator, HISTORY_ROW_COUNT) + generate_wave_rows(generator)
-    rows = [row | {"weight": 75 if row["fraud"] else 1} for row in rows]
-    history, stream_rows = rows[:HISTORY_ROW_COUNT], rows[HISTORY_ROW_COUNT:]
-    cluster = start_trained_cluster(start_cluster, tmp_path, history, weight_column="weight")
-    refusal = find_refusal(cluster.get_gateway(), "stream", stream_rows, 100)
-    check_promise(refusal is None, refusal)
+def test_queue_consumers_learn_an_attack_on_one_key(trained_cluster, tmp_path, generator):
+    errors = run_queue_consumers(trained_cluster, tmp_path, generator)
+    check_promise("label_run_exceeded" not in errors, errors)
+    assert errors == ""
 
 
 def test_derived_limits_admit_the_usual_rate_after_an_attack(start_cluster, generator):
@@ -156,35 +108,6 @@ def test_derived_limits_admit_the_usual_rate_after_an_attack(start_cluster, gene
     assert find_refusal(gateway, "before", usual_rows + wave_rows, 500) is None
     refusal = find_refusal(gateway, "after", usual_rows[:8000], 500)
     check_promise(refusal is None, refusal)
-
-
-@pytest.mark.parametrize("keeps_order", [False, True])
-def test_backlog_file_with_times_does_not_multiply_false_declines(
-    start_cluster, tmp_path, generator, keeps_order
-):
-    """The backlog has the time of its export, or its old event times with --keep-order."""
-
-    def write_file(name, rows, start_seconds, interval_seconds):
-        rows = [row | {"id": f"{name}-{index}"} for index, row in enumerate(rows)]
-        rows = add_times(rows, start_seconds, interval_seconds)
-        return write_rows(tmp_path / f"{name}.jsonl", rows)
-
-    history = generate_rows(generator, HISTORY_ROW_COUNT)
-    draft_path = write_rows(tmp_path / "draft.jsonl", history)
-    cluster = start_cluster(run_neurocut("draft", draft_path, label="fraud").stdout)
-    options = {"label": "fraud", "id_column": "id", "time_column": "time"}
-    cluster.run_client("train", write_file("history", history, 0, 60), **options)
-    probe_rows = generate_rows(generator, 5000)
-    earlier_count = count_false_declines(cluster.get_gateway(), probe_rows)
-    backlog_times = (0, 600) if keeps_order else (690_000, 0)
-    arguments = [
-        write_file("day", generate_rows(generator, 5000), 600_000, 17),
-        write_file("disputes", generate_backlog(generator), *backlog_times),
-        *(["--keep-order"] if keeps_order else []),
-    ]
-    cluster.run_client("train", *arguments, check=False, **options)
-    later_count = count_false_declines(cluster.get_gateway(), probe_rows)
-    check_promise(later_count < 3 * earlier_count, f"{earlier_count} became {later_count}")
 
 
 def test_backlog_in_one_partition_does_not_multiply_false_declines(

@@ -55,11 +55,14 @@ class Consumer:
     producer lists the skipped offsets, whose rows the model may have from elsewhere.
     """
 
-    def __init__(self, client: Client, name: str, queue: Path, batch_rows: int) -> None:
+    def __init__(
+        self, client: Client, name: str, queue: Path, batch_rows: int, is_complete: bool = False
+    ) -> None:
         self._client = client
         self._name = name
         self._queue = queue
         self._batch_rows = batch_rows
+        self._is_complete = is_complete
 
     def get_producer_id(self, generation: int | str) -> str:
         return f"{self._name}/offsets/{generation}"
@@ -103,6 +106,7 @@ class Consumer:
             labels,
             last_sequence=offsets[-1],
             no_rollback_after=plan.version,
+            complete=self._is_complete,
         )
 
     def consume_offsets(self, generation: int, offsets: range, plan: Plan) -> int:
@@ -172,11 +176,16 @@ def main() -> None:
     parser.add_argument("--batch-rows", type=int, default=100)
     parser.add_argument("--first-offset", type=int, help="skips all earlier offsets")
     parser.add_argument("--undone", choices=["replay", "skip"], help="resolves a rollback")
+    parser.add_argument(
+        "--assume-complete", action="store_true", help="the queue leaves out no row of either label"
+    )
     options = parser.parse_args()
     if options.batch_rows < 1:
         parser.error(f"--batch-rows must be positive, but is {options.batch_rows}")
     with Client() as client:
-        consumer = Consumer(client, options.producer_id, options.queue, options.batch_rows)
+        consumer = Consumer(
+            client, options.producer_id, options.queue, options.batch_rows, options.assume_complete
+        )
         consumer.consume_queue(options.first_offset, options.undone)
 
 

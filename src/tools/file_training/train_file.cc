@@ -114,17 +114,20 @@ class Trainer {
   }
 
   Status CheckLabels(std::span<const ScheduledBatch> batches) {
-    std::vector<bool> labels;
-    std::vector<float> weights;
+    FileLabels file_labels{.has_event_times = !spool_.times().empty()};
+    int64_t latest_time = INT64_MIN;
     for (const ScheduledBatch& batch : batches) {
       for (const uint64_t row : batch.rows()) {
-        labels.push_back(spool_.GetLabel(row));
-        if (spool_.has_weights()) weights.push_back(spool_.GetWeight(row));
+        file_labels.labels.push_back(spool_.GetLabel(row));
+        if (spool_.has_weights()) file_labels.weights.push_back(spool_.GetWeight(row));
+        if (!file_labels.has_event_times) continue;
+        const int64_t time = spool_.times()[row].first;
+        file_labels.stale_times.push_back(time <= latest_time);
+        latest_time = std::max(latest_time, time);
       }
     }
-    if (labels.empty() || statements_.are_rows_complete) return OkStatus();
+    if (file_labels.labels.empty() || statements_.are_rows_complete) return OkStatus();
     ASSIGN_OR_RETURN(const LabelGuards guards, FetchLabelGuards(client_));
-    const FileLabels file_labels{std::move(labels), std::move(weights), !spool_.times().empty()};
     return CheckFileLabels(guards, file_labels, [&](size_t index) {
       auto batch = batches.begin();
       for (; index >= batch->rows().size(); ++batch) index -= batch->rows().size();

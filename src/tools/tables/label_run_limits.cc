@@ -53,11 +53,11 @@ Status CheckRareLabelShare(const LabelGuards& guards, const FileLabels& rows,
       rows.weights.empty() ? "" : ", counted by weight", kDeclarationAdvice);
 }
 
-// The rows before and after a backlog would hide its share. Rows with event times are in the order
-// of the events, so such a stretch of them is a real wave.
+// The rows before and after a backlog would hide its share. A stretch in which the event time
+// advances is a real wave, whereas a backlog has old times, or the one time of its export.
 Status CheckRareLabelStretches(const LabelGuards& guards, const FileLabels& rows,
                                RowDescriber describe_row) {
-  if (rows.has_event_times) return OkStatus();
+  if (rows.has_event_times && rows.stale_times.empty()) return OkStatus();
   const model::FeedLimit& limit = guards.feed_limit;
   const uint64_t max_surplus_rows =
       std::max({model::kRareLabelRunLimit, guards.run_limits[limit.label], limit.burst_rows});
@@ -71,7 +71,7 @@ Status CheckRareLabelStretches(const LabelGuards& guards, const FileLabels& rows
             : std::max<uint64_t>(
                   1, static_cast<uint64_t>(model::GetSampleWeight(rows.weights, index)));
     const double surplus_rows = limit.CountSurplusRows(row_counts);
-    if (surplus_rows <= 0) {
+    if (surplus_rows <= 0 || (rows.has_event_times && !rows.stale_times[index])) {
       row_counts = {};
       begin = index + 1;
     } else if (surplus_rows > static_cast<double>(max_surplus_rows)) {

@@ -73,6 +73,8 @@ struct FileLabels {
   std::vector<bool> labels;
   std::vector<float> weights;  // As in model/sample_weights.h.
   bool has_event_times = false;
+  // With event times: whether a row's time is at most that of an earlier row. Empty means none is.
+  std::vector<bool> stale_times;
 };
 
 StatusOr<LabelGuards> FetchLabelGuards(BlockingClient& client);

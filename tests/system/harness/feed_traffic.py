@@ -1,10 +1,16 @@
 """Complete payment traffic, and a cluster that has learned its history."""
 
+import contextlib
 import json
+import os
+import subprocess
+import sys
+from pathlib import Path
 
-from harness.processes import run_neurocut
+from harness.processes import TIMEOUT_SECONDS, run_neurocut
 
 START_TIME = 1_700_000_000
+CLIENT_DIRECTORY = Path(__file__).parents[3] / "clients/python"
 
 
 def generate_rows(generator, row_count):
@@ -83,3 +89,48 @@ def count_false_declines(gateway, rows):
         for start in range(0, len(transactions), 500)
         for score in gateway.score_rows(transactions[start : start + 500])["scores"]
     )
+
+
+def generate_wave_rows(generator):
+    rows = generate_rows(generator, 6000)
+    add_wave(generator, rows[2000:], 0.2)
+    return rows
+
+
+def generate_backlog(generator):
+    """900 chargebacks and 100 good rows."""
+    pool = generate_rows(generator, 90_000)
+    rows = [row for row in pool if row["fraud"]][:900]
+    rows += [row for row in pool if not row["fraud"]][:100]
+    generator.shuffle(rows)
+    return rows
+
+
+def run_queue_consumers(cluster, directory, generator, *arguments):
+    """Consumes 8,000 rows with an attack on one of 8 partitions. Returns the failures' output."""
+    rows = generate_rows(generator, 8000)
+    add_wave(generator, rows[2000:], 0.25)
+    environment = os.environ | {
+        "PYTHONPATH": str(CLIENT_DIRECTORY),
+        "NEUROCUT_URL": cluster.list_urls()[0],
+    }
+    with contextlib.ExitStack() as stack:
+        processes = []
+        for index, partition_rows in enumerate(split_by_terminal(rows, 8)):
+            command = [
+                sys.executable,
+                CLIENT_DIRECTORY / "examples/consume_queue.py",
+                write_rows(directory / f"queue-{index}.jsonl", partition_rows),
+                f"--producer-id=payments-{index}",
+                "--batch-rows=1000",  # With the default, a refusal depends on the interleaving.
+                *arguments,
+            ]
+            process = subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True)
+            processes.append(stack.enter_context(process))
+            stack.callback(process.kill)
+        outputs = [process.communicate(timeout=TIMEOUT_SECONDS)[1] for process in processes]
+        return "".join(
+            f"exit status {process.returncode}: {output}"
+            for process, output in zip(processes, outputs, strict=True)
+            if process.returncode != 0
+        )
