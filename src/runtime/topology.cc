@@ -109,7 +109,7 @@ void Topology::SetMembers(std::vector<Member> new_members) {
 void Topology::SetHost(NodeId node, std::string host) {
   if (GetMember(node).host == host) return;
   members[node.value()].host = std::move(host);
-  failure_domains = NumberFailureDomains(*this);
+  if (IsServer(node)) failure_domains = NumberFailureDomains(*this);
 }
 
 uint32_t Topology::GetReplicaIndex(NodeId server) const {
