@@ -366,6 +366,9 @@ PendingRequest* RequestPipeline::GetWritableRequest(TimePoint now) {
   if (const auto* score = std::get_if<runtime::ScoreReply>(&request.reply)) {
     version_floor_.RecordScore(*score);
   } else if (auto* train = std::get_if<runtime::TrainReply>(&request.reply)) {
+    if (train->last_rollback_version && train->version > rollback_free_range_.last) {
+      rollback_free_range_ = {*train->last_rollback_version, train->version};
+    }
     train->version = version_floor_.RecordVersion(train->version);
   } else if (const std::optional<Version> version = FindQueryVersion(request)) {
     version_floor_.RecordVersion(*version);
@@ -386,11 +389,16 @@ bool RequestPipeline::CheckFirstAcknowledgement() {
   PendingRequest& first = requests_.front();
   auto* reply = std::get_if<runtime::TrainReply>(&first.reply);
   if (reply == nullptr || reply->version >= version_floor_.floor()) return true;
-  if (reply->version < last_rollback_version_) {
+  if (reply->version < rollback_free_range_.first) {
     first.reply = MakeUnconfirmedBatchError("a rollback has followed the batch");
     return true;
   }
-  if (version_floor_.floor() <= admin_state_version_) return true;
+  if (version_floor_.floor() <= rollback_free_range_.last) return true;
+  // A score or a query has set the floor, so the gateway has seen a record at least as new.
+  if (const runtime::CommitTokens* tokens = server_.options.commit_tokens) {
+    const runtime::RollbackFreeRange range = tokens->GetRollbackFreeRange();
+    if (range.first <= reply->version && version_floor_.floor() <= range.last) return true;
+  }
   first.held_acknowledgement = std::move(*reply);
   server_.service.Administer({.cancellation = cancellation_.get_token()},
                              MakeHandler<wire::AdminReply>(0));
@@ -405,8 +413,8 @@ void RequestPipeline::ReleaseAcknowledgement(PendingRequest& request,
     request.reply = MakeUnconfirmedBatchError("the gateway could not check for a later rollback");
     return;
   }
-  admin_state_version_ = Version(admin->version());
-  last_rollback_version_ = Version(admin->state().last_rollback_version());
+  rollback_free_range_ = {Version(admin->state().last_rollback_version()),
+                          Version(admin->version())};
 }
 
 bool RequestPipeline::CheckFirstScore(TimePoint now) {

@@ -14,6 +14,7 @@
 #include "api/routes.h"
 #include "api/session.h"
 #include "api/version_floor.h"
+#include "runtime/commit_tokens.h"
 
 namespace neurocut::api {
 
@@ -119,7 +120,8 @@ class RequestPipeline {
   bool CheckFirstScore(TimePoint now);
   bool CheckFirstQuery();
   // An acknowledgement gets the connection's version, unless a rollback may lie between the two.
-  // Returns false if the first request must wait for the admin state.
+  // Returns false if the first request must wait for the admin state, which happens only after a
+  // rollback, a correction or an admin action, or with a coordinator of an older release.
   bool CheckFirstAcknowledgement();
   void ReleaseAcknowledgement(PendingRequest& request, const ServiceReply& state_reply);
 
@@ -137,9 +139,7 @@ class RequestPipeline {
   bool is_parsing_ = false;         // In the background.
   std::move_only_function<Status()> deferred_start_;  // Of the newest request.
   VersionFloor version_floor_;
-  // No rollback has a version in (last_rollback_version_, admin_state_version_].
-  Version last_rollback_version_;
-  Version admin_state_version_;
+  runtime::RollbackFreeRange rollback_free_range_;  // It starts at a rollback, or at version 0.
   std::stop_source cancellation_;
   std::stop_source score_cancellation_;  // Replaced when the scores are submitted again.
 };

@@ -79,6 +79,14 @@ class FailureDetector final : public runtime::Environment {
   void RequestAdvance() override { base_.RequestAdvance(); }
   void KeepConnected(std::span<const NodeId> peers) override { base_.KeepConnected(peers); }
   int64_t GetUnixTimeMs() const override { return base_.GetUnixTimeMs(); }
+  void MulticastBulk(std::span<const NodeId> peers,
+                     std::shared_ptr<const wire::Envelope> message) override {
+    for (const NodeId peer : peers) WatchPeer(peer);
+    base_.MulticastBulk(peers, std::move(message));
+  }
+  bool IsSending(NodeId peer, const wire::Envelope& message) const override {
+    return base_.IsSending(peer, message);
+  }
   uint64_t GetSentByteCount() const override { return base_.GetSentByteCount(); }
   void Log(runtime::Severity severity, std::string_view message) override {
     base_.Log(severity, message);

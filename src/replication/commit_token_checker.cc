@@ -30,6 +30,11 @@ std::string CommitTokenChecker::GetToken() const {
   return token_;
 }
 
+runtime::RollbackFreeRange CommitTokenChecker::GetRollbackFreeRange() const {
+  const std::lock_guard lock(mutex_);
+  return rollback_free_range_;
+}
+
 std::optional<Status> CommitTokenChecker::CheckToken(std::string_view token) const {
   const std::lock_guard lock(mutex_);
   return CompareWithSnapshot(token, environment_.GetTime());
@@ -112,6 +117,10 @@ TimePoint CommitTokenChecker::Advance() {
   if (const wire::RecordId& id = versions_.seen_record_id(); id.hash() != token_hash_) {
     token_hash_ = id.hash();
     token_ = FormatCommitToken(id, cluster_id_);
+  }
+  if (const wire::Record* record = versions_.seen_record()) {
+    rollback_free_range_ = {Version(record->last_replacement_version()),
+                            Version(record->version())};
   }
   if (refused_version_ && now >= next_warning_time_) {
     next_warning_time_ = now + environment_.tuning().stability_window;

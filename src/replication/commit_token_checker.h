@@ -27,6 +27,7 @@ class CommitTokenChecker final : public runtime::CommitTokens {
 
   bool HasVersion() const override;
   std::string GetToken() const override;
+  runtime::RollbackFreeRange GetRollbackFreeRange() const override;
   std::optional<Status> CheckToken(std::string_view token) const override;
   void AwaitCheck(std::string token, std::move_only_function<void(Status)> on_done) override;
 
@@ -54,6 +55,7 @@ class CommitTokenChecker final : public runtime::CommitTokens {
   std::optional<wire::Record> full_lineage_;  // Has only a version and a lineage.
   mutable bool needs_full_lineage_ = false;   // A token's version is in neither lineage.
   std::string token_;
+  runtime::RollbackFreeRange rollback_free_range_;
   std::vector<Waiter> waiters_;
   bool has_new_waiter_ = false;
   mutable std::optional<uint64_t> refused_version_;  // Of a refusal that is not logged yet.

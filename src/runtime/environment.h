@@ -30,6 +30,8 @@ enum class JobQueue { kDiskWrite, kDiskRead, kCompute };
 
 enum class Severity { kInfo, kWarning };
 
+inline constexpr size_t kMinLargeMessageBytes = 512 << 10;  // See Environment::MulticastBulk.
+
 class Environment {
  public:
   virtual ~Environment() = default;
@@ -63,6 +65,18 @@ class Environment {
   // peer may be this node. Never blocks.
   virtual void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) = 0;
   void Send(NodeId peer, const wire::Envelope& message) { Multicast({&peer, 1}, message); }
+  // Like Multicast, for bulk data, which all other messages overtake. A message of at least
+  // kMinLargeMessageBytes is encoded and sent in fragments, and smaller ones overtake it too.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep the message.
+  virtual void MulticastBulk(std::span<const NodeId> peers,
+                             std::shared_ptr<const wire::Envelope> message) {
+    Multicast(peers, *message);
+  }
+  void SendBulk(NodeId peer, wire::Envelope message) {
+    MulticastBulk({&peer, 1}, std::make_shared<const wire::Envelope>(std::move(message)));
+  }
+  // Whether a message of MulticastBulk still waits in this process, so that a resend cannot help.
+  virtual bool IsSending(NodeId /*peer*/, const wire::Envelope& /*message*/) const { return false; }
 
   // Messages otherwise leave when the call into the Node returns, so that they can share writes.
   virtual void FlushMessages() {}

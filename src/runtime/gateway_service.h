@@ -97,6 +97,9 @@ struct TrainRequest {
   std::optional<uint64_t> no_rollback_after;
   std::vector<float> weights;  // As in wire::Batch.
   bool is_complete = false;    // See wire::LabelRunSummary.
+  uint64_t connection_id = 0;  // As in ScoreRequest. 0 if unknown.
+  // HashBytes(rows, HashBytes(labels)), if the parser has spared the node's thread that work.
+  std::optional<uint64_t> row_hash;
 };
 
 struct TrainReply {
@@ -105,6 +108,7 @@ struct TrainReply {
   bool is_duplicate = false;
   // At version applied_version - 1. Empty for a duplicate, or unless return_logits was set.
   std::vector<float> logits;
+  std::optional<Version> last_rollback_version;  // See wire::Outcomes.
 };
 
 struct StatusReply {

@@ -293,10 +293,17 @@ TimePoint BatchForwarder::Advance() {
 }
 
 void BatchForwarder::HandleOutcomes(const wire::Outcomes& outcomes) {
-  for (const wire::Outcome& outcome : outcomes.outcomes()) HandleOutcome(outcome);
+  std::optional<Version> last_rollback_version;
+  if (outcomes.has_last_rollback_version()) {
+    last_rollback_version = Version(outcomes.last_rollback_version());
+  }
+  for (const wire::Outcome& outcome : outcomes.outcomes()) {
+    HandleOutcome(outcome, last_rollback_version);
+  }
 }
 
-void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
+void BatchForwarder::HandleOutcome(const wire::Outcome& outcome,
+                                   std::optional<Version> last_rollback_version) {
   outcome_version_ = std::max(outcome_version_, Version(outcome.version()));
   const auto found = requests_.find(outcome.request_id());
   if (found == requests_.end()) return;
@@ -314,7 +321,8 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome) {
           found, runtime::TrainReply{.version = Version(outcome.version()),
                                      .applied_version = Version(outcome.applied_version()),
                                      .is_duplicate = outcome.kind() == wire::Outcome::DUPLICATE,
-                                     .logits = {outcome.logits().begin(), outcome.logits().end()}});
+                                     .logits = {outcome.logits().begin(), outcome.logits().end()},
+                                     .last_rollback_version = last_rollback_version});
     case wire::Outcome::CONTENT_UNKNOWN:
     case wire::Outcome::ROLLED_BACK:
       if (!is_only_submission) return Answer(found, MakeUnknownOutcome("the coordinator changed"));

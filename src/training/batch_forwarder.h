@@ -73,7 +73,7 @@ class BatchForwarder {
   void ExpireRequests();
   void SubmitBatches();
   void Rewrite(Request& request);
-  void HandleOutcome(const wire::Outcome& outcome);
+  void HandleOutcome(const wire::Outcome& outcome, std::optional<Version> last_rollback_version);
   void ScheduleSubmission(Request& request, TimePoint time);
   void Answer(RequestMap::iterator request, StatusOr<runtime::TrainReply> reply);
 

@@ -411,12 +411,15 @@ void BatchQueue::ReleaseAnswers(absl::FunctionRef<bool(Version)> is_published) {
   for (; !assigned_answers_.empty() && is_published(assigned_answers_.front().first);
        assigned_answers_.pop_front()) {
     auto& [version, answers] = assigned_answers_.front();
+    const replication::RollbackHistory& rollbacks = applied_batch_table_.rollback_history();
     for (auto& [gateway, message] : answers) {
+      if (applied_batch_table_.version() >= version) {
+        message.mutable_outcomes()->set_last_rollback_version(rollbacks.GetLastRollbackVersion());
+      }
       for (wire::Outcome& outcome : *message.mutable_outcomes()->mutable_outcomes()) {
         outcome.set_version(version.value());
         // A rollback may have committed since the batch arrived.
         if (outcome.kind() != wire::Outcome::DUPLICATE) continue;
-        const replication::RollbackHistory& rollbacks = applied_batch_table_.rollback_history();
         if (rollbacks.IsUndone(outcome.applied_version())) {
           outcome.set_kind(wire::Outcome::ROLLED_BACK);
         } else if (rollbacks.IsUnrecorded(outcome.applied_version())) {

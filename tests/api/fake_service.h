@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <future>
@@ -88,6 +89,12 @@ class FakeService final : public runtime::GatewayService {
     outcomes_ = std::move(codes);
   }
 
+  // The replies to the next batches that are applied.
+  void SetTrainReplies(std::deque<runtime::TrainReply> replies) {
+    const std::lock_guard lock(mutex_);
+    train_replies_ = std::move(replies);
+  }
+
   void SetStatus(runtime::StatusReply status) {
     const std::lock_guard lock(mutex_);
     status_ = std::move(status);
@@ -146,12 +153,17 @@ class FakeService final : public runtime::GatewayService {
     }
     if (!outcome.ok()) return on_reply(outcome);
     runtime::TrainReply reply{version_, entry->second.version, !is_new};
+    if (!train_replies_.empty()) {
+      reply = std::move(train_replies_.front());
+      train_replies_.pop_front();
+    }
     if (is_new && request.return_logits) reply.logits = ComputeFakeLogits(request.rows);
     on_reply(std::move(reply));
   }
 
   void Administer(runtime::AdminCall /*call*/,
                   runtime::ReplyHandler<wire::AdminReply> on_reply) override {
+    ++admin_call_count;
     wire::AdminReply reply;
     reply.set_version(UINT64_MAX);  // Tests answer scores with any version.
     on_reply(std::move(reply));
@@ -176,6 +188,8 @@ class FakeService final : public runtime::GatewayService {
     on_reply(std::move(reply));
   }
 
+  std::atomic<int> admin_call_count = 0;
+
  private:
   struct IdempotencyRecord {
     std::string content;
@@ -194,6 +208,7 @@ class FakeService final : public runtime::GatewayService {
   bool is_holding_scores_ = false;
   std::deque<ScoreCall> score_calls_;
   std::deque<StatusCode> outcomes_;
+  std::deque<runtime::TrainReply> train_replies_;
   wire::AddedFields added_fields_;
   runtime::StatusReply status_;
   Version version_{1};

@@ -84,6 +84,7 @@ class HeldCommitTokens final : public runtime::CommitTokens {
  public:
   bool HasVersion() const override { return true; }
   std::string GetToken() const override { return "7:1:cluster"; }
+  runtime::RollbackFreeRange GetRollbackFreeRange() const override { return rollback_free_range; }
   std::optional<Status> CheckToken(std::string_view /*token*/) const override {
     return std::nullopt;
   }
@@ -92,7 +93,57 @@ class HeldCommitTokens final : public runtime::CommitTokens {
   }
 
   std::promise<std::move_only_function<void(Status)>> handler;
+  runtime::RollbackFreeRange rollback_free_range;
 };
+
+std::string FormatBatch(int sequence) {
+  return FormatPost(
+      "/v1/train",
+      fmt::format(
+          R"({{"producer_id":"p","sequence":{},"transactions":[{{"amount":1}}],"labels":[0]}})",
+          sequence));
+}
+
+runtime::TrainReply MakeTrainReply(uint64_t version, uint64_t last_rollback_version) {
+  return {.version = Version(version),
+          .applied_version = Version(version),
+          .last_rollback_version = Version(last_rollback_version)};
+}
+
+TEST_F(PipeliningTest, AcknowledgementBehindALaterOneNeedsNoAdminQuery) {
+  service.SetTrainReplies({MakeTrainReply(9, 5), MakeTrainReply(6, 5), MakeTrainReply(4, 0)});
+  SocketClient client(GetEndpoint());
+  client.Send(FormatBatch(0) + FormatBatch(1) + FormatBatch(2));
+  EXPECT_EQ(client.Receive().ParseBody().at("version"), 9);
+  const nlohmann::json body = client.Receive().ParseBody();
+  EXPECT_EQ(body.at("version"), 9);
+  EXPECT_EQ(body.at("applied_version"), 6);
+  EXPECT_EQ(client.Receive().status_code, 504);
+  EXPECT_EQ(service.admin_call_count, 0);
+}
+
+TEST_F(PipeliningTest, AcknowledgementBehindALaterScoreNeedsAnAdminQueryOnlyWithoutARecord) {
+  struct Case {
+    runtime::RollbackFreeRange range;
+    int admin_call_count;
+  };
+  for (const auto& [range, admin_call_count] :
+       {Case{{Version(5), Version(9)}, 0}, Case{{Version(7), Version(9)}, 1},
+        Case{{Version(5), Version(8)}, 1}}) {
+    HeldCommitTokens tokens;
+    tokens.rollback_free_range = range;
+    HttpServerOptions token_options = options;
+    token_options.commit_tokens = &tokens;
+    const auto token_server = HttpServer::Start(token_options, service).value();
+    service.SetTrainReplies({MakeTrainReply(6, 5)});
+    SocketClient client({.url = {.address = token_server->address()}});
+    client.Send(FormatLongTimeoutScore(1) + FormatBatch(0));
+    service.TakeScoreCall().Reply(9);
+    ExpectScore(client, 1, 9);
+    EXPECT_EQ(client.Receive().ParseBody().at("version"), 9);
+    EXPECT_EQ(service.admin_call_count.exchange(0), admin_call_count);
+  }
+}
 
 TEST_F(PipeliningTest, ScoringAgainDoesNotSkipALaterTokenCheck) {
   HeldCommitTokens tokens;

@@ -1,18 +1,16 @@
 """Valid traffic that delays or fails other requests."""
 
 import asyncio
-import collections
 import contextlib
 import itertools
 import json
 import random
-import resource
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness.workload import BENCH_MODEL, PAYMENT_MODEL, make_batch
+from harness.workload import BENCH_MODEL
 from known_issue import WIDE_MODEL, check_promise, known_issue, make_wide_batch
 from pipelining import encode_request, open_connection, read_status_code
 
@@ -61,51 +59,6 @@ def test_pipelined_burst_does_not_delay_another_connection(start_cluster):
         check_promise(
             late_count < 3, f"{late_count} of {round_index + 1} scores failed or were late"
         )
-
-
-@pytest.mark.usefixtures("three_cores")
-def test_pipelined_batches_that_commit_out_of_order_get_no_504(start_cluster):
-    """Two batches with max_step_rows take two steps, and the plain one behind them joins the first.
-
-    Large batches of another producer make each step long, as on many machines.
-    """
-    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-    model_text = PAYMENT_MODEL.replace("5_000", "200_000") + "fan_out = 160\n"
-    cluster = start_cluster(model_text, servers=4, replicas=2, gateways=2)
-    gateways = [cluster.get_gateway(index) for index in range(2)]
-    connection_count = 2000
-    status_counts = collections.Counter()
-    deadline = time.monotonic() + 120
-
-    async def send_large_batches():
-        batch = make_batch(0, 10_000, "large")
-        async with open_connection(gateways[0]) as (reader, writer):
-            for sequence in itertools.count():
-                writer.write(encode_request("/v1/train", batch | {"sequence": sequence}))
-                await read_status_code(reader)
-
-    async def send_small_batches(index):
-        await asyncio.sleep(index / connection_count)
-        async with open_connection(gateways[index % 2]) as (reader, writer):
-            for sequence in itertools.count(step=2):
-                if status_counts[504] or time.monotonic() > deadline:
-                    return
-                batches = [
-                    make_batch(sequence + offset, 1, f"paced-{index}") | {"max_step_rows": 1}
-                    for offset in range(2)
-                ]
-                batches.append(make_batch(sequence // 2, 1, f"plain-{index}"))
-                bodies = (batch | {"complete": True} for batch in batches)
-                writer.write(b"".join(encode_request("/v1/train", body) for body in bodies))
-                status_counts.update([await read_status_code(reader) for _ in batches])
-
-    async def send_load():
-        large_task = asyncio.create_task(send_large_batches())
-        await asyncio.gather(*map(send_small_batches, range(connection_count)))
-        large_task.cancel()
-
-    asyncio.run(send_load())
-    check_promise(not status_counts[504], f"the status counts are {dict(status_counts)}")
 
 
 @pytest.mark.manual

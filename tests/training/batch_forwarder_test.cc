@@ -7,8 +7,9 @@
 namespace neurocut::training {
 namespace {
 
-// The status of a batch that is submitted `submission_count` times, and then gets one outcome.
-Status SubmitBatch(int submission_count, wire::Outcome::Kind kind) {
+// The reply to a batch that is submitted `submission_count` times, and then gets one outcome.
+StatusOr<runtime::TrainReply> SubmitBatch(int submission_count, wire::Outcome::Kind kind,
+                                          wire::Outcomes outcomes = {}) {
   const runtime::Topology topology{.controller_count = 3};
   FakeEnvironment environment(topology, topology.GetGateway(0));
   replication::VersionReader versions(environment);
@@ -24,9 +25,9 @@ Status SubmitBatch(int submission_count, wire::Outcome::Kind kind) {
   }
   const replication::CoordinatorLocator locator(topology);
   BatchForwarder forwarder(environment, locator, versions);
-  Status status = absl::InternalError("no reply");
+  StatusOr<runtime::TrainReply> result = absl::InternalError("no reply");
   forwarder.Train({.producer_id = "ledger"},
-                  [&](const StatusOr<runtime::TrainReply>& reply) { status = reply.status(); });
+                  [&](const StatusOr<runtime::TrainReply>& reply) { result = reply; });
   forwarder.Advance();
   for (const auto& [controller, message] : environment.TakeMessages()) {
     wire::SegmentId id;
@@ -38,19 +39,25 @@ Status SubmitBatch(int submission_count, wire::Outcome::Kind kind) {
     forwarder.ResubmitAll();
     forwarder.Advance();
   }
-  wire::Outcomes outcomes;
   wire::Outcome& outcome = *outcomes.add_outcomes();
   outcome.set_request_id(
       environment.TakeMessages().at(0).message.submissions().submissions(0).request_id());
   outcome.set_kind(kind);
   forwarder.HandleOutcomes(outcomes);
-  return status;
+  return result;
+}
+
+TEST(BatchForwarderTest, ReplyHasTheLastRollbackOfItsOutcomes) {
+  EXPECT_EQ(SubmitBatch(1, wire::Outcome::APPLIED)->last_rollback_version, std::nullopt);
+  wire::Outcomes outcomes;
+  outcomes.set_last_rollback_version(3);
+  EXPECT_EQ(SubmitBatch(1, wire::Outcome::APPLIED, outcomes)->last_rollback_version, Version(3));
 }
 
 TEST(BatchForwarderTest, RequestThatMayHaveAppliedItsBatchIsNotRefused) {
   for (const auto kind : {wire::Outcome::ROLLED_BACK, wire::Outcome::CONTENT_UNKNOWN}) {
-    EXPECT_EQ(SubmitBatch(1, kind).code(), StatusCode::kAlreadyExists);
-    EXPECT_EQ(SubmitBatch(2, kind).code(), StatusCode::kDeadlineExceeded);
+    EXPECT_EQ(SubmitBatch(1, kind).status().code(), StatusCode::kAlreadyExists);
+    EXPECT_EQ(SubmitBatch(2, kind).status().code(), StatusCode::kDeadlineExceeded);
   }
 }
 

@@ -59,6 +59,18 @@ TEST_F(BatchQueueTest, OnlyABurstMayExceedMaxWaitingRows) {
   EXPECT_EQ(FillQueue(), 20'000);
 }
 
+TEST_F(BatchQueueTest, AnswersNameTheLastRollbackOnlyFromACurrentTable) {
+  for (const Version version : {applied_batch_table_.version(), Version(1)}) {
+    SubmitSingleRowBatches(1, kMaxWaitingRows);
+    const std::vector<LoggedBatch> batches = queue_.TakeBatches(kMaxWaitingRows);
+    queue_.AssignAnswers(version);
+    queue_.AnswerBatch(batches.at(0));
+    queue_.ReleaseAnswers([](Version /*version*/) { return true; });
+    EXPECT_EQ(environment_.TakeMessages().at(0).message.outcomes().has_last_rollback_version(),
+              version == applied_batch_table_.version());
+  }
+}
+
 TEST_F(BatchQueueTest, RecordOfAStepWithASegmentForEachBatchFitsTheRegister) {
   SubmitSingleRowBatches(70'000, model::kMaxRowsPerStep);
   wire::Record record;
