@@ -100,6 +100,8 @@ struct TrainRequest {
   uint64_t connection_id = 0;  // As in ScoreRequest. 0 if unknown.
   // HashBytes(rows, HashBytes(labels)), if the parser has spared the node's thread that work.
   std::optional<uint64_t> row_hash;
+  uint64_t diverse_field_mask = 0;
+  uint64_t shared_field_mask = 0;  // See model/key_fields.h.
 };
 
 struct TrainReply {
