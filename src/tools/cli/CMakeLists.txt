@@ -18,3 +18,5 @@ target_link_libraries(neurocut_cli PUBLIC neurocut_verify)
 add_executable(neurocut main.cc)
 target_compile_definitions(neurocut PRIVATE NEUROCUT_VERSION="${PROJECT_VERSION}")
 target_link_libraries(neurocut PRIVATE neurocut_cli)
+# For MapCodeToHugePages.
+target_link_options(neurocut PRIVATE LINKER:-z,max-page-size=0x200000 LINKER:-z,separate-code)

@@ -8,6 +8,7 @@
 #include "tools/cli/bench_command.h"
 #include "tools/cli/calibrate_command.h"
 #include "tools/cli/cluster_command.h"
+#include "tools/cli/code_pages.h"
 #include "tools/cli/command.h"
 #include "tools/cli/confirm_move_command.h"
 #include "tools/cli/down_command.h"
@@ -70,6 +71,8 @@ int main(int argc, char** argv) {
   neurocut::tools::AddInspectCommand(app);
   neurocut::tools::AddEvaluateCommand(app);
   neurocut::tools::AddVerifyCommand(app);
+  app.get_subcommand("node")->preparse_callback(
+      [](size_t /*argument_count*/) { neurocut::tools::MapCodeToHugePages(); });
   CLI11_PARSE(app, argc, argv);
   return 0;
 }
