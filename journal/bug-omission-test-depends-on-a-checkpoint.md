@@ -5,6 +5,14 @@ Found by a whole run of the tests at a load of about 200.
 **How it showed.** After the restart with `--accept-omitted-batches`, the model still had the batch.
 
 **Cause.** The coordinator's first checkpoint had fallen between the wrong step and its detection. The test stops all nodes during the replay, and the suspicion is kept only in memory, so the restart loaded that checkpoint.
-That is the [known issue](../docs/known-issues.md) of wrong gradients that stay, which had only been found by reading. It is still open.
+That was the known issue of wrong gradients that stay, which had only been found by reading. The test first avoided it, by waiting for that checkpoint.
 
-**Change.** The test is about the omission, so it now waits for that checkpoint before it corrupts the server. Its assertions are the same.
+**Fix.** A server that finds an error after unchecked training creates `checkpoints/unverified-steps`, before any repair. It removes the file once the repair or a replay has cleared those steps. A process that starts with the file
+asks for the replay again. The test has its original timing back.
+
+Committing the suspicion would also survive the loss of that disk. It was not built: a group without an intact server commits nothing before its replay, which is the case of this test.
+`KnownIssueLossOfTheCorruptServersDiskKeepsWrongGradients` shows what remains.
+
+**Test.** `PowerFailureDuringTheReplayKeepsNoWrongGradients`.
+
+**Cost.** A server that ends during a repair causes a replay, even if the repair would have succeeded.

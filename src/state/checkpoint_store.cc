@@ -36,7 +36,7 @@ CheckpointStore::CheckpointStore(runtime::Environment& environment, runtime::Dir
           files_[GetKey(header)] = {
               .header = header, .is_header_partial = true, .failed_offset = 0};
         }
-        markers_.Load(listing->scrubbed_stream_ids);
+        markers_.Load(listing->scrubbed_stream_ids, listing->has_suspicion_marker);
         is_scanned_ = true;
       });
 }

@@ -24,6 +24,7 @@ class CheckpointStore {
                   std::function<void()> report_change);
 
   bool is_scanned() const { return is_scanned_; }
+  ScrubMarkers& markers() { return markers_; }
   // Whether the last write failed.
   bool has_disk_error() const { return has_disk_error_; }
   // Whether all files of the checkpoint are on the disk.

@@ -1,11 +1,24 @@
 #include "state/scrub_markers.h"
 
+#include <utility>
+
 #include "storage/checkpoint_files.h"
 
 namespace neurocut::state {
 
-void ScrubMarkers::Load(std::span<const uint64_t> stream_ids) {
+void ScrubMarkers::Load(std::span<const uint64_t> stream_ids, bool has_suspicion) {
   stream_ids_.insert(stream_ids.begin(), stream_ids.end());
+  has_suspicion_ = has_suspicion;
+  if (has_suspicion) inherited_steps_id_ = environment_.DrawRandomBits() | 1;
+}
+
+void ScrubMarkers::StoreSuspicion(bool has_suspicion) {
+  if (std::exchange(has_suspicion_, has_suspicion) == has_suspicion) return;
+  RunDiskJob([&directory = directory_, has_suspicion] {
+    RETURN_IF_ERROR(has_suspicion ? directory.CreateFile(storage::kSuspicionMarkerName).status()
+                                  : directory.RemoveFile(storage::kSuspicionMarkerName));
+    return directory.Sync();
+  });
 }
 
 bool ScrubMarkers::AddMarker(uint64_t stream_id) {

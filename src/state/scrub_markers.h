@@ -12,6 +12,7 @@ namespace neurocut::state {
 
 // Which checkpoint files come from memory that has since passed a scrub. Each such stream has an
 // empty file on this server's disk. Losing one only makes its copy count as unscrubbed again.
+// Another empty file keeps a memory error's need for a replay across a restart.
 class ScrubMarkers {
  public:
   // The arguments must outlive this object.
@@ -23,7 +24,11 @@ class ScrubMarkers {
   }
 
   // `stream_ids` are those of the markers on the disk.
-  void Load(std::span<const uint64_t> stream_ids);
+  void Load(std::span<const uint64_t> stream_ids, bool has_suspicion);
+  // Random if Load has found a suspicion, and else 0.
+  uint64_t inherited_steps_id() const { return inherited_steps_id_; }
+  // Requires Load.
+  void StoreSuspicion(bool has_suspicion);
   // Returns false if the stream is already marked.
   bool AddMarker(uint64_t stream_id);
   // Removes the markers of all other streams.
@@ -35,6 +40,8 @@ class ScrubMarkers {
   runtime::Environment& environment_;
   runtime::Directory& directory_;
   std::set<uint64_t> stream_ids_;
+  uint64_t inherited_steps_id_ = 0;
+  bool has_suspicion_ = false;
 };
 
 }  // namespace neurocut::state

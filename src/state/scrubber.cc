@@ -53,7 +53,11 @@ void Scrubber::ObserveTrainingPass(Version base_version) {
 }
 
 void Scrubber::HandleDesiredState(const wire::DesiredState& desired_state) {
-  if (desired_state.scrub().verified_steps_id() == unverified_steps_id_) unverified_steps_id_ = 0;
+  if (const uint64_t id = unverified_steps_id();
+      id != 0 && id == desired_state.scrub().verified_steps_id()) {
+    unverified_steps_id_ = 0;
+    StoreSuspicion();
+  }
   committed_version_ = Version(desired_state.state().version());
   awaited_version_ = Version(desired_state.scrub().awaited_scrub_version());
   may_train_ = desired_state.sync().is_in_view();
@@ -226,18 +230,26 @@ Status Scrubber::ComputePacedSlice() {
   return OkStatus();
 }
 
+// A process that ends during a repair loses the memory that could have cleared the suspicion.
+void Scrubber::StoreSuspicion() {
+  if (!checkpoints_.is_scanned()) return;
+  checkpoints_.markers().StoreSuspicion(unverified_steps_id() != 0 ||
+                                        (suspicion_ && suspicion_->has_trained));
+}
+
 void Scrubber::RecordCorruption(const Status& error) {
   ++corruption_count_;
   suspicion_ = {HasUncheckedTraining(), GetScannedVersion(),
                 std::max(progress_->inherited_checkpoint_version, GetScrubbedCheckpointVersion())};
   training_version_.reset();
+  StoreSuspicion();
   environment_.Log(runtime::Severity::kWarning,
                    fmt::format("found a memory error: {}", GetMessage(error)));
 }
 
 void Scrubber::FinishRepair(const Status& status) {
   const Suspicion suspicion = *std::exchange(suspicion_, std::nullopt);
-  if (status.ok()) return;
+  if (status.ok()) return StoreSuspicion();
   if (suspicion.has_trained) unverified_steps_id_ = environment_.DrawRandomBits() | 1;
   environment_.Log(runtime::Severity::kWarning,
                    fmt::format("discarding a corrupt replica: {}", GetMessage(status)));

@@ -27,8 +27,11 @@ class Scrubber {
   // No step up to this state has read corrupt memory of this server, unless unverified_steps_id()
   // is set.
   Version GetScrubbedStateVersion() const;
-  // Not 0 from the discovery of corrupt memory that training may have read, until a replay.
-  uint64_t unverified_steps_id() const { return unverified_steps_id_; }
+  // Not 0 from the discovery of corrupt memory that training may have read, until a replay. That
+  // includes an earlier process's discovery, once the checkpoints are scanned.
+  uint64_t unverified_steps_id() const {
+    return unverified_steps_id_.value_or(checkpoints_.markers().inherited_steps_id());
+  }
 
   void ObserveTrainingPass(Version base_version);
   void HandleDesiredState(const wire::DesiredState& desired_state);
@@ -90,6 +93,7 @@ class Scrubber {
   // Resets `check` once it has succeeded.
   Status ComputeRangeSlice(std::optional<RangeCheck>& check);
   Status ComputePacedSlice();
+  void StoreSuspicion();
   void RecordCorruption(const Status& error);
   void HandleCorruption(const Status& error);
 
@@ -110,7 +114,7 @@ class Scrubber {
   Version awaited_version_;      // Its awaited_scrub_version.
   std::vector<Version> snapshot_versions_;  // Its snapshot_versions.
   uint64_t corruption_count_ = 0;
-  uint64_t unverified_steps_id_ = 0;
+  std::optional<uint64_t> unverified_steps_id_;
 };
 
 }  // namespace neurocut::state

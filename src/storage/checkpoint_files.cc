@@ -73,6 +73,7 @@ StatusOr<CheckpointListing> ScanCheckpoints(runtime::Directory& directory) {
         absl::SimpleHexAtoi(name.substr(kScrubMarkerPrefix.size()), &stream_id)) {
       listing.scrubbed_stream_ids.push_back(stream_id);
     }
+    listing.has_suspicion_marker |= name == kSuspicionMarkerName;
     if (!name.starts_with(kCheckpointPrefix)) continue;
     auto header = ReadCheckpointHeader(directory, name);
     if (header.ok()) {

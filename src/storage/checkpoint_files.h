@@ -18,6 +18,9 @@ namespace neurocut::storage {
 // Format 1 has no stream_id, and format 2 no needs_scrub or image.
 inline constexpr uint32_t kCheckpointFormatVersion = 3;
 
+// An empty file: this server has trained with memory that it then found corrupt.
+inline constexpr char kSuspicionMarkerName[] = "unverified-steps";
+
 struct CheckpointListing {
   std::vector<wire::CheckpointHeader> headers;
   std::vector<uint64_t> byte_counts;  // One for each header.
@@ -25,6 +28,7 @@ struct CheckpointListing {
   std::vector<wire::CheckpointHeader> partial_headers;
   std::vector<std::string> damage_reports;
   std::vector<uint64_t> scrubbed_stream_ids;  // Those that have a scrub marker.
+  bool has_suspicion_marker = false;
 };
 
 struct CheckpointChunk {

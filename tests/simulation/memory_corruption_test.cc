@@ -1,4 +1,5 @@
 // Bits of a server's memory flip.
+#include "tests/simulation/known_issue.h"
 #include "tests/simulation/unchecked_run.h"
 
 namespace neurocut::simulation {
@@ -139,6 +140,65 @@ TEST_P(IntactPeersTest, WrongGradientsLeaveTheModelAfterTheRepair) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, IntactPeersTest, testing::Range<uint64_t>(0, 8));
+
+// Returns a server that has reported a wrong step, which the newest checkpoint includes. The replay
+// cannot finish until the interceptor is removed.
+NodeId StartReplayOfWrongStep(UncheckedRun& run) {
+  const NodeId server = CommitWrongStep(run);
+  const uint64_t wrong_version = run.cluster.decision().record().state().version();
+  const size_t suspicion_count = run.log.CountLines(kSuspicionMessage);
+  const auto has_checkpoint = [&run, wrong_version] {
+    return run.cluster.decision().record().checkpoint().version() >= wrong_version;
+  };
+  run.cluster.set_interceptor([&run, suspicion_count, has_checkpoint](NodeId, NodeId,
+                                                                      wire::Envelope& message) {
+    if (message.has_server_status() && !has_checkpoint()) {
+      message.mutable_server_status()->mutable_scrub()->clear_unverified_steps_id();
+    }
+    return !message.has_desired_state() || run.log.CountLines(kSuspicionMessage) == suspicion_count;
+  });
+  EXPECT_TRUE(run.scheduler.RunUntil(
+      [&] { return run.log.CountLines(kSuspicionMessage) > suspicion_count; }, 60s));
+  run.scheduler.RunFor(200ms);
+  EXPECT_FALSE(run.HasReferenceDigest());
+  return server;
+}
+
+TEST(MemoryCorruptionTest, PowerFailureDuringTheReplayKeepsNoWrongGradients) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(seed);
+    UncheckedRun run(seed, MakeSmallDenseModel(seed),
+                     {.partition_count = 1, .checkpoint_interval = 20ms});
+    StartReplayOfWrongStep(run);
+    run.KillAllNodes();
+    run.cluster.set_interceptor(nullptr);
+    run.scheduler.RunFor(20s);
+    EXPECT_TRUE(run.HasReferenceDigest());
+
+    const size_t suspicion_count = run.log.CountLines(kSuspicionMessage);
+    run.KillAllNodes();
+    run.TrainBatches(1);
+    EXPECT_EQ(run.log.CountLines(kSuspicionMessage), suspicion_count);
+    EXPECT_EQ(run.scheduler.failure(), "");
+  }
+}
+
+// Only that disk and the coordinator's memory have the evidence.
+TEST(MemoryCorruptionTest, KnownIssueLossOfTheCorruptServersDiskKeepsWrongGradients) {
+  ExpectKnownViolation(
+      0,
+      [](uint64_t seed) {
+        UncheckedRun run(seed, MakeSmallDenseModel(seed),
+                         {.partition_count = 1, .checkpoint_interval = 20ms});
+        const NodeId server = StartReplayOfWrongStep(run);
+        run.KillAllNodes();
+        run.cluster.GetMachine(server).disk.RestoreImage({});
+        run.cluster.set_interceptor(nullptr);
+        run.scheduler.RunFor(20s);
+        return !run.HasReferenceDigest();
+      },
+      4);
+}
 
 class PausedTrainerTest : public testing::TestWithParam<uint64_t> {};
 

@@ -49,12 +49,8 @@ def deactivate_hub(cluster):
 
 
 def test_cluster_stops_until_the_omission_is_accepted(start_cluster, tmp_path):
-    model = import_network(tmp_path)
-    cluster = start_cluster(model=model, servers=1, checkpoint_interval_ms=3_600_000)
+    cluster = start_cluster(model=import_network(tmp_path), servers=1)
     gateway = cluster.get_gateway()
-    # A coordinator writes one checkpoint, whatever the interval. If it had the wrong step, the
-    # restart below would keep that step (docs/known-issues.md).
-    gateway.wait_for_checkpoint(1)
     assert gateway.send_until_decided("/v1/train", BATCH).status_code == 413
 
     # The scrub may be faster than the batch.
