@@ -23,6 +23,6 @@ The file is written after the first commit, not before. So a crash during the fi
 
 **Cost.** A first start needs a writable `started/`; the `.deb`'s unit allows only that subdirectory. It also waits for every controller's heartbeat, which etcd needed anyway.
 
-**Limits.** If every controller loses the file together with the data, no evidence remains. An `--accept-lost-commits` with the cluster file's id that was left in the unit files accepts such a start, under a new id.
+**Limits.** If every controller loses the file together with the data, no evidence remains. A leftover `--accept-lost-commits` accepted such a start until [a later fix](bug-leftover-acceptance-starts-empty-directories.md).
 
 **Test.** `tests/system/test_first_start.py`.

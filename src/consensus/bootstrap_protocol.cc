@@ -31,13 +31,39 @@ constexpr Duration kRereadInterval = 2 * kBareMajorityDelay;  // A read restarts
 
 bool IsPresent(const gate::Report* report) { return report != nullptr; }
 
+bool HasData(const gate::Report* report) {
+  return report && (report->member_id() != 0 || report->disk().has_copy());
+}
+
+bool IsDamaged(const gate::Report* report) { return report && report->disk().is_damaged(); }
+
+// A disk may stay unusable, and its controller then gives no promise.
+ReportList OmitUnreadDisks(ReportList reports) {
+  std::ranges::replace_if(
+      reports,
+      [](const gate::Report* report) { return report && report->phase() == gate::STOPPING; },
+      nullptr);
+  return reports;
+}
+
+// Identifies which controllers are present, and what their disks hold. A restart keeps it, and the
+// start of any of their members changes it.
+std::string ComputeOutageId(const ReportList& reports) {
+  uint64_t hash = 0;
+  for (const gate::Report* report : OmitUnreadDisks(reports)) {
+    hash = CombineHashes(hash, IsPresent(report) + 2 * HasData(report) + 4 * IsDamaged(report));
+    hash = CombineHashes(hash, report ? report->disk().member_nonce() : 0);
+  }
+  return fmt::format("{:016x}", hash);
+}
+
 }  // namespace
 
 BootstrapProtocol::BootstrapProtocol(GateHost& host, GateOptions options)
     : host_(host),
-      options_(options),
-      random_(options.random_seed),
-      peers_(options.controller_count) {}
+      options_(std::move(options)),
+      random_(options_.random_seed),
+      peers_(options_.controller_count) {}
 
 void BootstrapProtocol::HandleReport(uint32_t controller_index, gate::Report report,
                                      TimePoint now) {
@@ -92,7 +118,6 @@ void BootstrapProtocol::HandleMemberStatus(const MemberStatus& status) {
   if (report_.member_id() == 0) return;
   if (status.is_voter) report_.set_phase(gate::VOTER);
   report_.set_is_serving(status.is_serving);
-  if (status.is_serving) options_.accept_bare_majority = false;
   report_.set_leader_term(status.leader_term);
   report_.set_is_stalled(status.is_stalled);
   report_.set_requests_cold_start(status.requests_cold_start);
@@ -194,15 +219,43 @@ std::optional<gate::Admission> BootstrapProtocol::FindAdmission(const ReportList
   return std::nullopt;
 }
 
-// A write is on a majority of disks. Any majority + 1 disks include two of those, so one is intact.
-uint32_t BootstrapProtocol::GetColdStartQuorum() const {
-  if (options_.accept_bare_majority) return majority();
-  return std::min(majority() + 1, options_.controller_count);
+bool BootstrapProtocol::IsOutageAccepted(const ReportList& reports) const {
+  return !options_.accepted_outage_id.empty() &&
+         options_.accepted_outage_id == ComputeOutageId(reports);
 }
 
-// A lost disk may have held any write, so only a majority of copies is sure to include the newest.
-uint32_t BootstrapProtocol::GetRequiredCopyCount() const {
-  return options_.accept_bare_majority ? 1 : majority();
+// A write is on a majority of disks. Any majority + 1 disks include two of those, so one is intact.
+uint32_t BootstrapProtocol::GetColdStartQuorum(bool is_accepted) const {
+  return std::min(majority() + (is_accepted ? 0 : 1), options_.controller_count);
+}
+
+bool BootstrapProtocol::CanSeedGeneration(const ReportList& promises, bool is_accepted) const {
+  const uint32_t copy_count = std::ranges::count_if(promises, HasData);
+  const uint32_t damaged_count = std::ranges::count_if(promises, IsDamaged);
+  // One damaged disk is the bad disk that the quorum allows for. With the operator's consent all of
+  // them count as empty, and the controllers restore the value from their training logs.
+  const uint32_t tolerated_count = is_accepted ? damaged_count : std::min(copy_count, 1U);
+  const uint32_t promise_count = std::ranges::count_if(promises, IsPresent) - damaged_count +
+                                 std::min(damaged_count, tolerated_count);
+  // A lost disk may have held any write, so only a majority of copies is sure to include the
+  // newest.
+  if (promise_count >= GetColdStartQuorum(is_accepted) &&
+      copy_count >= (is_accepted ? 1 : majority())) {
+    return true;
+  }
+  // An interrupted first start leaves some copies, but no write.
+  return promise_count == options_.controller_count &&
+         std::ranges::all_of(promises, [](const gate::Report* report) {
+           return report->member_id() == 0 && report->disk().copy().value().revision() == 0;
+         });
+}
+
+std::string BootstrapProtocol::FindOutageId(TimePoint now) const {
+  const ReportList reports = OmitUnreadDisks(ListReports(now));
+  return !CanSeedGeneration(reports, /*is_accepted=*/false) &&
+                 CanSeedGeneration(reports, /*is_accepted=*/true)
+             ? ComputeOutageId(reports)
+             : "";
 }
 
 uint32_t BootstrapProtocol::CountReachable(TimePoint now) const {
@@ -215,7 +268,7 @@ uint32_t BootstrapProtocol::CountReportsSince(TimePoint start_time) const {
 }
 
 bool BootstrapProtocol::CanColdStart(TimePoint now) const {
-  return CountReachable(now) >= GetColdStartQuorum();
+  return CountReachable(now) >= GetColdStartQuorum(IsOutageAccepted(ListReports(now)));
 }
 
 Duration BootstrapProtocol::GetRoundTripTime(TimePoint now) const {
@@ -246,8 +299,9 @@ void BootstrapProtocol::StartMemberIfAdmitted(const ReportList& reports) {
   report_.clear_token();
   report_.mutable_disk()->clear_copy();
   report_.mutable_disk()->clear_is_damaged();
+  report_.mutable_disk()->set_member_nonce(random_.DrawBits());
   is_host_busy_ = true;
-  host_.StartMember(generation_, admission);
+  host_.StartMember(generation_, admission, report_.disk().member_nonce());
 }
 
 void BootstrapProtocol::ProposeIfNeeded(const ReportList& reports, TimePoint now) {
@@ -273,7 +327,10 @@ void BootstrapProtocol::ProposeIfNeeded(const ReportList& reports, TimePoint now
   if (now < decision_time) return;
   // A failed controller counts as reachable for kReportLifetime. A working majority stops only for
   // a cold start whose quorum has reported after the decision.
-  if (has_quorum && CountReportsSince(decision_time) < GetColdStartQuorum()) return;
+  if (has_quorum &&
+      CountReportsSince(decision_time) < GetColdStartQuorum(IsOutageAccepted(reports))) {
+    return;
+  }
 
   const uint64_t round = promised_ballot() / options_.controller_count + 1;
   proposed_ballot_ = round * options_.controller_count + options_.self_index;
@@ -284,36 +341,23 @@ void BootstrapProtocol::ProposeIfNeeded(const ReportList& reports, TimePoint now
 void BootstrapProtocol::CreateGenerationIfPromised(const ReportList& reports, TimePoint now) {
   gate::Generation generation;
   const gate::Copy* freshest = nullptr;
-  uint32_t intact_count = 0;
-  uint32_t damaged_count = 0;
-  uint32_t copy_count = 0;
+  ReportList promises;
   for (const gate::Report* report : reports) {
     const bool has_promised = report && report->phase() == gate::STOPPED &&
                               report->disk().promised_ballot() == proposed_ballot_;
     if (report && !has_promised && now - proposal_time_ < kPromiseTimeout) return;
     generation.add_founder_tokens(has_promised ? report->token() : 0);
-    if (!has_promised) continue;
+    promises.push_back(has_promised ? report : nullptr);
+    if (!has_promised || !report->disk().has_copy()) continue;
     const gate::DiskState& disk = report->disk();
-    ++(disk.is_damaged() ? damaged_count : intact_count);
-    if (!disk.has_copy()) continue;
     // The ballot was chosen while that disk was unreadable. The next proposal has a higher one.
     if (disk.copy().generation() >= proposed_ballot_) {
       proposed_ballot_ = 0;
       return;
     }
-    ++copy_count;
     if (!freshest || IsNewerCopy(disk.copy(), *freshest)) freshest = &disk.copy();
   }
-  // One damaged disk is the bad disk that the quorum allows for. With the operator's consent all of
-  // them count as empty, and the controllers restore the value from their training logs.
-  const uint32_t tolerated_count = options_.accept_bare_majority ? damaged_count : freshest ? 1 : 0;
-  const uint32_t promise_count = intact_count + std::min(damaged_count, tolerated_count);
-  const bool can_cold_start =
-      promise_count >= GetColdStartQuorum() && copy_count >= GetRequiredCopyCount();
-  // An interrupted first start leaves some copies, but no write.
-  const bool is_first_start = promise_count == options_.controller_count &&
-                              (!freshest || freshest->value().revision() == 0);
-  if (!can_cold_start && !is_first_start) return;
+  if (!CanSeedGeneration(promises, IsOutageAccepted(promises))) return;
   generation.set_number(proposed_ballot_);
   if (freshest) *generation.mutable_seed() = freshest->value();
   for (std::string& url : host_.ListPeerUrls()) generation.add_peer_urls(std::move(url));
@@ -352,23 +396,30 @@ std::string BootstrapProtocol::DescribeState(TimePoint now) const {
                        promised_ballot());
   }
   const ReportList reports = ListReports(now);
-  const auto count_reports = [&](auto predicate) {
-    return std::ranges::count_if(reports, [&](auto* each) { return each && predicate(*each); });
-  };
-  if (count_reports([&](auto& each) { return IsCurrentVoter(&each); }) >= majority()) {
+  if (std::ranges::count_if(reports, [&](auto* each) { return IsCurrentVoter(each); }) >=
+      majority()) {
     return fmt::format("waiting for admission to generation {}", generation_.number());
   }
-  const auto copy_count =
-      count_reports([](auto& each) { return each.member_id() != 0 || each.disk().has_copy(); });
+  const auto copy_count = std::ranges::count_if(reports, HasData);
   const bool has_data = copy_count > 0;
+  const bool is_accepted = IsOutageAccepted(reports);
   std::string state = fmt::format(
       "waiting for a {} start, which needs {} of {} controllers ({} reachable, {} damaged)",
-      has_data ? "cold" : "first", has_data ? GetColdStartQuorum() : options_.controller_count,
+      has_data ? "cold" : "first",
+      has_data ? GetColdStartQuorum(is_accepted) : options_.controller_count,
       options_.controller_count, std::ranges::count_if(reports, IsPresent),
-      count_reports([](auto& each) { return each.disk().is_damaged(); }));
-  if (!has_data) return state;
-  return fmt::format("{}; {} must have a copy, and {} do", state, GetRequiredCopyCount(),
-                     copy_count);
+      std::ranges::count_if(reports, IsDamaged));
+  if (has_data) {
+    state +=
+        fmt::format("; {} must have a copy, and {} do", is_accepted ? 1 : majority(), copy_count);
+  }
+  if (const std::string outage_id = FindOutageId(now); !outage_id.empty() && !is_accepted) {
+    state += fmt::format(
+        "; if the other disks cannot be brought back, restart the remaining controllers with "
+        "--accept-bare-majority {}, which may lose commits",
+        outage_id);
+  }
+  return state;
 }
 
 }  // namespace neurocut::consensus

@@ -24,9 +24,10 @@ class GateHost {
   // HandleStopped or HandleFailure.
   virtual void StopMember(uint64_t ballot) = 0;
   // Replaces the stored member and starts it: as a learner if `admission` is given, else as an
-  // initial voter. Answers with HandleStarted or HandleFailure.
+  // initial voter. Stores `member_nonce` with it. Answers with HandleStarted or HandleFailure.
   virtual void StartMember(const gate::Generation& generation,
-                           const std::optional<gate::Admission>& admission) = 0;
+                           const std::optional<gate::Admission>& admission,
+                           uint64_t member_nonce) = 0;
   // One for each controller.
   virtual std::vector<std::string> ListPeerUrls() const = 0;
 };
@@ -34,8 +35,8 @@ class GateHost {
 struct GateOptions {
   uint32_t self_index = 0;
   uint32_t controller_count = 1;
-  bool accept_bare_majority = false;  // The bootstrap protocol clears it once its member serves.
-  uint64_t random_seed = 0;           // Must differ between restarts.
+  std::string accepted_outage_id;  // See EtcdOptions.
+  uint64_t random_seed = 0;        // Must differ between restarts.
 };
 
 // What the running member's own etcd has said.
@@ -83,6 +84,9 @@ class BootstrapProtocol {
   bool CanColdStart(TimePoint now) const;
   // The highest over the reachable controllers.
   Duration GetRoundTripTime(TimePoint now) const;
+  // Empty unless a cold start of the reachable controllers needs the operator's acceptance, and
+  // would succeed with it.
+  std::string FindOutageId(TimePoint now) const;
   std::string DescribeState(TimePoint now) const;
 
  private:
@@ -95,8 +99,9 @@ class BootstrapProtocol {
 
   uint64_t promised_ballot() const { return report_.disk().promised_ballot(); }
   uint32_t majority() const { return options_.controller_count / 2 + 1; }
-  uint32_t GetColdStartQuorum() const;
-  uint32_t GetRequiredCopyCount() const;
+  bool IsOutageAccepted(const ReportList& reports) const;
+  uint32_t GetColdStartQuorum(bool is_accepted) const;
+  bool CanSeedGeneration(const ReportList& promises, bool is_accepted) const;
   bool IsFounder(const gate::Report* report) const;
   bool IsWorkingVoter(const gate::Report* report) const;
   bool IsHostHung(TimePoint now) const;

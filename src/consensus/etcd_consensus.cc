@@ -78,7 +78,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
         storage_(std::move(storage)),
         gate_(*this, {.self_index = self_index_,
                       .controller_count = loop.topology().controller_count,
-                      .accept_bare_majority = options_.accept_bare_majority,
+                      .accepted_outage_id = options_.accepted_outage_id,
                       .random_seed = loop.DrawRandomBits()}),
         register_(loop.io_context(), tls_) {
     loop.KeepConnected(loop.topology().ListControllers());
@@ -212,11 +212,13 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   }
 
   void StartMember(const gate::Generation& generation,
-                   const std::optional<gate::Admission>& admission) override {
+                   const std::optional<gate::Admission>& admission,
+                   uint64_t member_nonce) override {
     runtime::RunJobWithResult(
         loop_, runtime::JobQueue::kDiskRead,
-        [this, generation, learner_id = admission.transform(&gate::Admission::member_id)] {
-          return storage_->ReplaceMember(generation, self_index_, learner_id);
+        [this, generation, member_nonce,
+         learner_id = admission.transform(&gate::Admission::member_id)] {
+          return storage_->ReplaceMember(generation, self_index_, learner_id, member_nonce);
         },
         [this](StatusOr<MemberStorage::PreparedMember> member) {
           const Status status = member.ok() ? StartProcess(*member) : member.status();

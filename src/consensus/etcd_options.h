@@ -30,11 +30,11 @@ struct EtcdOptions {
   std::filesystem::path revocation_list;
   // Data of a cluster with another id is refused.
   std::string cluster_id;
-  // Lets a cold start proceed with a bare majority of controllers and a single copy, until this
-  // controller's member first votes. Off by default, because it loses acknowledged writes if one of
-  // their disks is old or empty. Turn it on when the other controllers cannot be brought back; see
+  // Lets the cold start with this BootstrapProtocol::FindOutageId proceed with a bare majority of
+  // controllers and a single copy. It loses acknowledged writes if one of their disks is old or
+  // empty, so set it only when the other controllers cannot be brought back; see
   // journal/etcd-start-gate.md.
-  bool accept_bare_majority = false;
+  std::string accepted_outage_id;
 };
 
 }  // namespace neurocut::consensus

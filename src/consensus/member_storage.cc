@@ -202,19 +202,21 @@ StatusOr<gate::DiskState> MemberStorage::Promise(uint64_t ballot) {
   gate::DiskState disk;
   disk.set_promised_ballot(state_.promised_ballot());
   disk.set_is_damaged(!damage_.ok());
+  disk.set_member_nonce(state_.member_nonce());
   if (copy_ && damage_.ok()) *disk.mutable_copy() = *copy_;
   return disk;
 }
 
 StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
     const gate::Generation& generation, uint32_t controller_index,
-    std::optional<uint64_t> learner_id) {
+    std::optional<uint64_t> learner_id, uint64_t member_nonce) {
   gate::StateFile state;
   if (copy_) *state.mutable_previous_copy() = *std::exchange(copy_, std::nullopt);
   RETURN_IF_ERROR(RemoveUnreadableState());
   RETURN_IF_ERROR(RemoveUnusedMembers());
   state.set_promised_ballot(state_.promised_ballot());
   *state.mutable_generation() = generation;
+  state.set_member_nonce(member_nonce);
   // Two names alternate, so the old member stays intact until the state file names the new one.
   state.set_member_directory(
       kMemberDirectories[state_.member_directory() == kMemberDirectories[0] ? 1 : 0]);

@@ -37,7 +37,8 @@ class MemberStorage {
   // Its copy is kept, and later calls of Promise return it unless the new member's is newer.
   StatusOr<PreparedMember> ReplaceMember(const gate::Generation& generation,
                                          uint32_t controller_index,
-                                         std::optional<uint64_t> learner_id = std::nullopt);
+                                         std::optional<uint64_t> learner_id = std::nullopt,
+                                         uint64_t member_nonce = 0);
 
   const Status& damage() const { return damage_; }
   // The member process inherits it, so that the directory stays locked until that process is gone.

@@ -26,7 +26,8 @@ HistoryGuard::HistoryGuard(runtime::Environment& environment, runtime::Consensus
       directory_(directory),
       options_(std::move(options)),
       acceptances_(environment.topology()),
-      origins_(environment.topology().controller_count, wire::UNKNOWN_ORIGIN) {
+      origins_(environment.topology().controller_count, wire::UNKNOWN_ORIGIN),
+      recorded_loss_(options_.recorded_loss) {
   origins_[environment.topology().GetControllerIndex(environment.self())] =
       options_.directory_origin;
   first_start_errors_[environment.self()] = options_.first_start_error;
@@ -78,10 +79,23 @@ bool HistoryGuard::CheckGateway(NodeId gateway, const wire::RecordId& seen_recor
   return CheckRecord(gateway, seen_record);
 }
 
+void HistoryGuard::CheckConflictingPeer(const std::string& name,
+                                        const wire::RecordId& seen_record) {
+  if (!log_.is_open() || !seen_record.has_hash() || PrecedesAcceptedLoss(seen_record) ||
+      pending_claims_.contains(environment_.self())) {
+    return;
+  }
+  conflicting_peer_name_ = name;
+  CheckClaim(environment_.self(), seen_record);
+}
+
 bool HistoryGuard::CheckController(NodeId controller, const wire::Heartbeat& heartbeat) {
   check_times_[controller] = environment_.GetTime();
   origins_[environment_.topology().GetControllerIndex(controller)] = heartbeat.directory_origin();
   first_start_errors_[controller] = heartbeat.first_start_error();
+  if (heartbeat.recorded_loss().epoch() > recorded_loss_.epoch()) {
+    recorded_loss_ = heartbeat.recorded_loss();
+  }
   acceptances_.ObserveReport(controller, heartbeat.accepted_loss(), heartbeat.head().version());
   reported_epoch_ = std::max(reported_epoch_, Epoch(heartbeat.accepted_loss().epoch()));
   const HistoryRelation relation = lineage_.CompareHeartbeat(controller, heartbeat);
@@ -206,7 +220,7 @@ void HistoryGuard::SendLossNotice(NodeId node, wire::LossNotice notice) {
 }
 
 bool HistoryGuard::CheckClaim(NodeId node, const Claim& claim) {
-  ObserveClaim(node, claim);
+  ObserveClaim(node == environment_.self() ? std::nullopt : std::optional(node), claim);
   if (IsAheadOfLog(claim)) {
     pending_claims_.try_emplace(node, claim, environment_.GetTime());
     return false;
@@ -307,6 +321,10 @@ void HistoryGuard::Advance(bool has_recent_commit) {
     }
     has_checked_nodes_ = now >= *confirmation_deadline_ || HaveAllNodesReported();
   }
+  if (IsHistoryEmpty()) {
+    acceptances_.ObserveReport(std::nullopt, recorded_loss_, 0);
+    reported_epoch_ = std::max(reported_epoch_, Epoch(recorded_loss_.epoch()));
+  }
   if (has_checked_nodes_) RequestAcceptanceIfValid();
   if (lost_commit_ && IsResolved(GetClaim(*lost_commit_))) SetLostCommit(std::nullopt);
   if (lost_commit_) return;
@@ -361,10 +379,12 @@ void HistoryGuard::ReadRegisterIfDue() {
 
 void HistoryGuard::Fail(NodeId witness, const Claim& claim, std::string_view difference) {
   if (lost_commit_) return;
+  const std::string& name = witness == environment_.self()
+                                ? conflicting_peer_name_
+                                : environment_.topology().GetName(witness);
   wire::LostCommit lost_commit;
-  lost_commit.set_error(fmt::format("{} has seen version {}, but {}",
-                                    environment_.topology().GetName(witness), GetVersion(claim),
-                                    difference));
+  lost_commit.set_error(
+      fmt::format("{} has seen version {}, but {}", name, GetVersion(claim), difference));
   if (const auto* id = std::get_if<wire::RecordId>(&claim)) {
     *lost_commit.mutable_record() = *id;
   } else {

@@ -31,6 +31,9 @@ struct HistoryOptions {
   wire::DirectoryOrigin directory_origin = wire::UNKNOWN_ORIGIN;
   // Unless it is empty, it is the reason why an empty log is not that of a new cluster.
   std::string first_start_error;
+  // The latest acceptance that is recorded outside the data directory. It counts only if no
+  // controller has a commit, because a restored backup may precede it.
+  wire::AcceptedLoss recorded_loss;
 };
 
 // Compares one controller's log with the commits that other nodes have seen, to detect commits that
@@ -84,6 +87,9 @@ class HistoryGuard {
   bool CheckServer(NodeId server, const wire::ServerStatus& status, bool is_coordinator = false);
   // `seen_record` is empty if the gateway has seen none.
   bool CheckGateway(NodeId gateway, const wire::RecordId& seen_record);
+  // For a peer that gets no link, because its configuration is of another history. Its node id may
+  // be that of another node here.
+  void CheckConflictingPeer(const std::string& name, const wire::RecordId& seen_record);
   // Adopts the sender's failure and accepted loss. Returns whether its head may enter the log.
   bool CheckController(NodeId controller, const wire::Heartbeat& heartbeat);
   // Halts the node if its own log has commits whose loss was accepted.
@@ -132,6 +138,8 @@ class HistoryGuard {
   // Whether the options or the directories' origins forbid the first confirmation among the
   // controllers.
   bool NeedsOperator() const;
+  // Whether the register and the log have neither a commit nor an acceptance.
+  bool IsHistoryEmpty() const { return log_.head() == nullptr && accepted_loss_.epoch() == 0; }
   // A controller that forbids a first start, if this start would be one.
   std::optional<NodeId> FindFirstStartVeto() const;
   void SetStartRefused(bool is_refused);
@@ -179,13 +187,16 @@ class HistoryGuard {
   std::optional<uint64_t> incomparable_version_;  // Of the register.
   std::optional<TimePoint> confirmation_deadline_;
   runtime::NodeTable<TimePoint> check_times_{kDistantPast};
-  std::map<NodeId, PendingClaim> pending_claims_;  // The earliest of each node.
+  // The earliest of each node. This controller's id stands for conflicting_peer_name_.
+  std::map<NodeId, PendingClaim> pending_claims_;
+  std::string conflicting_peer_name_;
   std::map<NodeId, IncomparablePeer> incomparable_peers_;
   std::map<NodeId, bool> is_excluded_by_peer_;  // IsLogExcluded, for its last heartbeat.
   // Of each server's and gateway's accepted loss.
   runtime::NodeTable<std::string> reported_cluster_ids_;
   std::vector<wire::DirectoryOrigin> origins_;        // By controller index.
   std::map<NodeId, std::string> first_start_errors_;  // Of the controllers, with this one.
+  wire::AcceptedLoss recorded_loss_;                  // The latest of any controller.
   bool is_reading_ = false;
   TimePoint last_read_time_ = kDistantPast;
 };

@@ -26,7 +26,7 @@ std::string HistoryGuard::DescribeStop() const {
         "the controllers have lost commits: etcd has version {}, which is too many elections away "
         "from their logs to compare. ",
         *incomparable_version_);
-  } else if (options_.accepted_cluster_id.empty()) {
+  } else if (options_.accepted_cluster_id != present_id) {
     if (const std::optional<NodeId> controller = FindFirstStartVeto()) {
       return fmt::format(
           "the controllers' data directories have no commit, but {} forbids a first start: {}. To "
@@ -35,7 +35,7 @@ std::string HistoryGuard::DescribeStop() const {
           environment_.topology().GetName(*controller), first_start_errors_.at(*controller),
           present_id);
     }
-    return DescribeCopiedDirectories(present_id);
+    if (options_.accepted_cluster_id.empty()) return DescribeCopiedDirectories(present_id);
   }
   if (HasConflictingHistory()) {
     return fmt::format(
@@ -148,7 +148,7 @@ bool HistoryGuard::NeedsOperator() const {
 // Reading the register adds its record to the log, so one empty disk does not get here. After an
 // acceptance, the cluster has another id.
 std::optional<NodeId> HistoryGuard::FindFirstStartVeto() const {
-  if (log_.head() != nullptr || accepted_loss_.epoch() != 0) return std::nullopt;
+  if (!IsHistoryEmpty()) return std::nullopt;
   for (const auto& [controller, error] : first_start_errors_) {
     if (!error.empty()) return controller;
   }

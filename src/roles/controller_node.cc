@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/lineage.h"
 #include "replication/open_segments.h"
 #include "runtime/process_probe.h"
 #include "training/segment_writer.h"
@@ -96,6 +97,11 @@ void ControllerNode::HandleLinkFailure(NodeId peer) {
   environment_.HandleLinkFailure(peer);
   if (coordinator_ && !coordinator_->FollowTopology()) AbandonCoordinator();
   if (coordinator_) coordinator_->HandleLinkFailure(peer);
+}
+
+wire::RecordId ControllerNode::GetHeadId() const {
+  return log_.is_open() && log_.head() != nullptr ? replication::MakeRecordId(*log_.head())
+                                                  : wire::RecordId();
 }
 
 // Returns false if the message shows that its sender has seen a commit that the log lacks.
@@ -401,7 +407,10 @@ void ControllerNode::SendHeartbeatIfDue(std::span<const runtime::SegmentKey> ope
   heartbeat.set_is_caught_up(election_.is_caught_up() && election_.IsMemberVoting() &&
                              !(options_.origin_file && options_.origin_file->is_pending()));
   heartbeat.set_directory_origin(options_.history.directory_origin);
-  if (head == nullptr) heartbeat.set_first_start_error(options_.history.first_start_error);
+  if (head == nullptr) {
+    heartbeat.set_first_start_error(options_.history.first_start_error);
+    *heartbeat.mutable_recorded_loss() = options_.history.recorded_loss;
+  }
   heartbeat.set_lacks_retained_log(retained_log_repairer_.is_incomplete());
   heartbeat.set_log_space(log_space_.space());
   heartbeat.set_is_log_large(log_space_.is_log_large());
@@ -444,9 +453,10 @@ TimePoint ControllerNode::Advance() {
   if (election_.is_caught_up()) history_.Advance(UpdateHeadCommitTime() != kDistantPast);
   AcceptLossIfRequested();
   if (options_.origin_file && history_.is_confirmed())
-    options_.origin_file->WriteIfDue(environment_);
+    options_.origin_file->WriteIfDue(environment_,
+                                     log_.head() == nullptr ? 0 : log_.head()->version());
   if (options_.start_record && log_.head() != nullptr)
-    options_.start_record->WriteIfAbsent(environment_);
+    options_.start_record->WriteIfAbsent(environment_, log_.head()->accepted_loss());
   UpdateRole();
   log_.Advance();
   log_space_.Advance(log_.GetRetentionLimit(), log_.memory_bytes());

@@ -56,6 +56,10 @@ class ControllerNode final : public runtime::Node {
   TimePoint Advance() override;
   void CheckInvariants() const override;
 
+  // Empty while the log is.
+  wire::RecordId GetHeadId() const;
+  replication::HistoryGuard& history() { return history_; }
+
  private:
   bool CheckHistory(NodeId sender, const wire::Envelope& message);
   void ObserveAcceptedLoss();

@@ -6,7 +6,7 @@
 
 #include "base/files.h"
 #include "roles/data_directory.h"
-#include "roles/origin_file.h"
+#include "roles/identity_file.h"
 
 namespace neurocut::roles {
 namespace {

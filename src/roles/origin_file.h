@@ -1,22 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 
 #include "base/status.h"
+#include "roles/origin_markers.h"
 #include "runtime/environment.h"
 #include "wire/messages.pb.h"
 
 namespace neurocut::roles {
-
-// What no copy of a file preserves.
-struct FileIdentity {
-  uint64_t birth_time_ns = 0;  // 0 if the file system or the kernel reports none.
-  uint64_t inode = 0;
-  uint64_t generation = 0;  // Of the inode. 0 if the file system reports none.
-};
-
-// Blocks.
-StatusOr<FileIdentity> GetFileIdentity(const std::filesystem::path& path);
 
 // The file `log/origin` in a controller's data directory, which holds its own birth time. No copy
 // tool can preserve that time, so a mismatch shows that the directory was moved to another file
@@ -25,6 +17,7 @@ StatusOr<FileIdentity> GetFileIdentity(const std::filesystem::path& path);
 //
 // The file is created again at intervals, and when the controller stops. Otherwise a restore in
 // place, which skips unchanged files or overwrites them with the same content, would keep it valid.
+// OriginMarkers cover the commits since the last write.
 class OriginFile {
  public:
   // Blocks. The origin is unknown if the file is missing, damaged or unreadable, or if the file
@@ -37,20 +30,23 @@ class OriginFile {
   static Status RenewOrigin(const std::filesystem::path& data_directory);
 
   // Blocks.
-  explicit OriginFile(std::filesystem::path data_directory)
-      : data_directory_(std::move(data_directory)), origin_(ReadOrigin(data_directory_)) {}
+  explicit OriginFile(std::filesystem::path data_directory);
 
   // As it was when this process started.
   wire::DirectoryOrigin origin() const { return origin_; }
   // Whether the first attempt of this process to write the file has yet to end.
   bool is_pending() const { return !has_written_; }
 
-  // Call it only while the log is known to be of the cluster's present history.
-  void WriteIfDue(runtime::Environment& environment);
+  // Call it only while the log is known to be of the cluster's present history, and before
+  // the record of `head_version` is appended.
+  void WriteIfDue(runtime::Environment& environment, uint64_t head_version);
 
  private:
   const std::filesystem::path data_directory_;
   const wire::DirectoryOrigin origin_;
+  OriginMarkers markers_;  // Used by kDiskWrite jobs only.
+  std::atomic<bool> is_swap_queued_ = false;
+  uint64_t head_version_ = 0;
   TimePoint next_write_time_ = kDistantPast;
   bool has_written_ = false;
   bool has_failed_ = false;

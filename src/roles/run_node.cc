@@ -47,6 +47,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A role sets these before it runs the loop; see EventLoopOptions.
+struct HistoryHooks {
+  std::function<wire::RecordId()> get_seen_record = [] { return wire::RecordId(); };
+  replication::HistoryGuard* guard = nullptr;
+};
+
 // What every role needs.
 struct NodeContext {
   const NodeOptions& options;
@@ -60,6 +66,7 @@ struct NodeContext {
   // A role may set it. It tells whether the loop has stopped only to start again.
   std::function<bool()>& is_restarting;
   std::function<void()>& on_configuration;  // Likewise.
+  HistoryHooks& history;
 };
 
 size_t CountHostNodes(const cluster::ClusterConfig& config, const cluster::NodeConfig& node) {
@@ -226,6 +233,7 @@ Status RunServer(const NodeContext& context) {
   ServerNode server(context.loop, fetched_network ? *fetched_network : context.network,
                     *checkpoints, context.thread_count, prepare_heap, std::move(seen_record));
   WitnessingServer node(context.loop, *root, server, model);
+  context.history = {[&server] { return server.seen_record(); }};
   const Status result = RunLoop(context, node);
   // The source's file may have been damaged, so the next start fetches it again.
   if (std::error_code ignored; fetched_network && absl::IsDataLoss(result)) {
@@ -285,7 +293,7 @@ Status RunController(const NodeContext& context) {
       .listen_host = ChooseListenHost(context.options, context.node),
       .tls = context.tls,
       .cluster_id = context.config.cluster_id,
-      .accept_bare_majority = context.options.accept_bare_majority};
+      .accepted_outage_id = context.options.accepted_outage_id};
   if (context.tls) {
     RETURN_IF_ERROR(WriteRevocationList(data_directory, context.config));
     etcd_options.revocation_list = GetRevocationListPath(data_directory);
@@ -306,10 +314,12 @@ Status RunController(const NodeContext& context) {
                    .accepted_cluster_id = context.options.accepted_cluster_id,
                    .kept_cluster_id = context.options.kept_cluster_id,
                    .directory_origin = origin_file.origin(),
-                   .first_start_error = start_record.first_start_error()},
+                   .first_start_error = start_record.first_start_error(),
+                   .recorded_loss = start_record.recorded_loss()},
        .origin_file = &origin_file,
        .start_record = &start_record},
       std::move(initial_applied_batch_table));
+  context.history = {[&controller] { return controller.GetHeadId(); }, &controller.history()};
   ControllerProcess process(controller, *consensus);
   const Status result = RunLoop(context, process, consensus.get());
   RenewOriginBeforeExit(data_directory, result);
@@ -406,6 +416,7 @@ Status RunGateway(const NodeContext& context, std::optional<wire::AcceptedLoss>&
   gateway.set_has_one_core(CountAvailableCores() == 1);
   context.loop.SetPollingDuration(ChoosePollingDuration(context));
   WitnessingGateway node(context.loop, *root, gateway, http_options.cluster_id);
+  context.history = {[&gateway] { return gateway.versions().seen_record_id(); }};
   http_options.traffic = gateway.traffic();
   http_options.commit_tokens = &node.tokens();
   PostingGatewayService service(context.loop, gateway);
@@ -516,6 +527,11 @@ StatusOr<bool> RunNodeOnce(const NodeOptions& options,
     StoreConfigurationInBackground(*loop, options.data_directory);
     on_configuration();
   };
+  HistoryHooks history;
+  loop_options.get_seen_record = [&] { return history.get_seen_record(); };
+  loop_options.on_conflicting_peer = [&](const std::string& name, const wire::RecordId& id) {
+    if (history.guard != nullptr) history.guard->CheckConflictingPeer(name, id);
+  };
   loop_options.on_shutdown_timeout = [&](const Status& result) {
     const runtime::Topology& topology = loop->topology();
     if ((result.ok() && is_restarting()) || topology.FindNode(options.name) != self) {
@@ -537,9 +553,9 @@ StatusOr<bool> RunNodeOnce(const NodeOptions& options,
     thread_count = cluster::ChooseThreadCount(config, node,
                                               CountAvailableCores() / CountHostNodes(config, node));
   }
-  const NodeContext context{options,       config,           node, *network,
-                            *loop,         config_directory, tls,  thread_count,
-                            is_restarting, on_configuration};
+  const NodeContext context{options,       config,           node,   *network,
+                            *loop,         config_directory, tls,    thread_count,
+                            is_restarting, on_configuration, history};
   const Status result =
       RecordIfReplaced(RunRole(context, restart_loss), options.data_directory, counts);
   const runtime::Topology& topology = loop->topology();

@@ -15,7 +15,7 @@ struct NodeOptions {
   // If empty: the node's host if it is an IP address or loopback, else GetWildcardHost().
   std::string listen_host;
   uint32_t thread_count = 0;               // 0 selects the cluster file's value.
-  bool accept_bare_majority = false;       // See EtcdOptions.
+  std::string accepted_outage_id;          // See EtcdOptions.
   uint64_t accepted_omission_version = 0;  // See ControllerOptions.
   // See HistoryOptions.
   std::string accepted_cluster_id;

@@ -1,9 +1,12 @@
 #include "roles/start_record.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <utility>
+#include <vector>
 
 #include "base/files.h"
 #include "transport/posix_directory.h"
@@ -12,6 +15,8 @@ namespace neurocut::roles {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kDirectoryName = "started";
 
 Status CheckWritable(const fs::path& directory) {
   RETURN_IF_ERROR(transport::OpenPosixDirectory(directory).status());
@@ -27,10 +32,41 @@ Status CreateEmptyFile(const fs::path& path) {
   return SyncPath(path.parent_path());
 }
 
+void CreateInBackground(runtime::Environment& environment, fs::path path) {
+  runtime::RunJobWithResult(
+      environment, runtime::JobQueue::kDiskWrite,
+      [path = std::move(path)] { return CreateEmptyFile(path); },
+      [&environment](const Status& status) {
+        if (!status.ok()) environment.Log(runtime::Severity::kWarning, GetMessage(status));
+      });
+}
+
 }  // namespace
 
+wire::AcceptedLoss StartRecord::ReadLatestLoss(const fs::path& config_directory,
+                                               const std::string& cluster_id) {
+  wire::AcceptedLoss latest;
+  const std::string prefix = cluster_id + ".";
+  std::error_code error;
+  for (fs::directory_iterator entry(config_directory / kDirectoryName, error);
+       !error && entry != fs::directory_iterator(); entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (!name.starts_with(prefix)) continue;
+    const std::vector<std::string> parts = absl::StrSplit(name.substr(prefix.size()), '.');
+    if (uint64_t epoch = 0;
+        parts.size() == 2 && absl::SimpleAtoi(parts[0], &epoch) && epoch > latest.epoch()) {
+      latest.set_epoch(epoch);
+      latest.set_cluster_id(parts[1]);
+    }
+  }
+  return latest;
+}
+
 StartRecord::StartRecord(const fs::path& config_directory, const std::string& cluster_id)
-    : path_(config_directory / "started" / cluster_id), needs_write_(!PathExists(path_)) {
+    : path_(config_directory / kDirectoryName / cluster_id),
+      recorded_loss_(ReadLatestLoss(config_directory, cluster_id)),
+      needs_write_(!PathExists(path_)),
+      written_loss_epoch_(recorded_loss_.epoch()) {
   if (!needs_write_) {
     first_start_error_ = fmt::format(
         "{} shows that the cluster has run before. Stop all nodes, check their --data-dir and "
@@ -45,13 +81,12 @@ StartRecord::StartRecord(const fs::path& config_directory, const std::string& cl
   }
 }
 
-void StartRecord::WriteIfAbsent(runtime::Environment& environment) {
-  if (!std::exchange(needs_write_, false)) return;
-  runtime::RunJobWithResult(
-      environment, runtime::JobQueue::kDiskWrite, [path = path_] { return CreateEmptyFile(path); },
-      [&environment](const Status& status) {
-        if (!status.ok()) environment.Log(runtime::Severity::kWarning, GetMessage(status));
-      });
+void StartRecord::WriteIfAbsent(runtime::Environment& environment, const wire::AcceptedLoss& loss) {
+  if (std::exchange(needs_write_, false)) CreateInBackground(environment, path_);
+  if (loss.epoch() <= written_loss_epoch_) return;
+  written_loss_epoch_ = loss.epoch();
+  CreateInBackground(environment,
+                     fmt::format("{}.{}.{}", path_.string(), loss.epoch(), loss.cluster_id()));
 }
 
 }  // namespace neurocut::roles

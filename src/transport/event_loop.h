@@ -39,6 +39,11 @@ struct EventLoopOptions {
   // Runs on the node's thread whenever the topology has changed. If that has removed `self`, Run
   // then ends with MakeRemovedError. May be null.
   std::function<void(const runtime::Topology&)> on_configuration;
+  // Returns the newest record that this node has seen, for its handshakes. May be null.
+  std::function<wire::RecordId()> get_seen_record;
+  // Gets the name and that record of an authenticated peer which is refused because its
+  // configuration conflicts with the topology. May be null.
+  std::function<void(const std::string&, const wire::RecordId&)> on_conflicting_peer;
   // Gets Run's result if a job still runs 3 s after the loop has stopped, as on a hung disk. Run
   // cannot return before that job does, so it may end the process. May be null.
   std::function<void(const Status&)> on_shutdown_timeout;

@@ -67,6 +67,10 @@ void LinkContext::AppendHandshake(Stream& stream, NodeId receiver, const Status&
   if (options.topology.configuration_number != 0) {
     handshake.set_configuration(runtime::ListChanges(options.topology).SerializeAsString());
   }
+  if (options.get_seen_record && receiver.value() < options.topology.node_count() &&
+      options.topology.GetRole(receiver) == runtime::Role::kController) {
+    handshake.set_seen_record(options.get_seen_record().SerializeAsString());
+  }
   handshake.set_refusal(std::string(GetMessage(refusal).substr(0, kMaxRefusalBytes)));
   stream.Append(*EncodeFrame(handshake, has_checksums()));
 }
@@ -107,20 +111,26 @@ Status LinkContext::AdoptConfiguration(const wire::Handshake& handshake,
   if (!changes.ParseFromString(handshake.configuration())) {
     return Status(StatusCode::kInvalidArgument, "the handshake's configuration is malformed");
   }
-  if (tls && changes.number() > options.topology.configuration_number) {
-    // A removed or replaced machine still has a certificate of the authority.
-    const std::string name = certificate_name.substr(0, certificate_name.find('#'));
-    if (const std::optional<NodeId> node = options.topology.FindNode(name)) {
-      const uint32_t count = std::max(options.replacement_counts[node->value()],
-                                      GetReplacementCount(handshake, *node));
-      if (!options.topology.IsMember(*node) ||
-          certificate_name != GetCertificateName(name, count)) {
-        return MakeError(StatusCode::kFailedPrecondition,
-                         "that process of {} was replaced or removed", name);
-      }
-    }
+  // A removed or replaced machine still has a certificate of the authority.
+  const std::string name = certificate_name.substr(0, certificate_name.find('#'));
+  bool is_revoked = false;
+  if (const std::optional<NodeId> node = options.topology.FindNode(name); tls && node) {
+    const uint32_t count =
+        std::max(options.replacement_counts[node->value()], GetReplacementCount(handshake, *node));
+    is_revoked =
+        !options.topology.IsMember(*node) || certificate_name != GetCertificateName(name, count);
   }
-  return on_configuration(changes);
+  if (is_revoked && changes.number() > options.topology.configuration_number) {
+    return MakeError(StatusCode::kFailedPrecondition, "that process of {} was replaced or removed",
+                     name);
+  }
+  const Status status = on_configuration(changes);
+  if (wire::RecordId seen_record; !status.ok() && !is_revoked && options.on_conflicting_peer &&
+                                  seen_record.ParseFromString(handshake.seen_record())) {
+    options.on_conflicting_peer(tls ? name : fmt::format("node id {}", handshake.sender()),
+                                seen_record);
+  }
+  return status;
 }
 
 Status LinkContext::VerifySender(const wire::Handshake& handshake, const Stream& stream) {

@@ -23,8 +23,8 @@ struct ModelCluster {
 
 class Simulation {
  public:
-  Simulation(uint32_t controller_count, uint64_t seed, bool accept_bare_majority)
-      : accept_bare_majority_(accept_bare_majority), random_(seed), machines_(controller_count) {
+  Simulation(uint32_t controller_count, uint64_t seed)
+      : random_(seed), machines_(controller_count) {
     for (uint32_t index = 0; index < controller_count; ++index) {
       machines_[index].simulation = this;
       machines_[index].index = index;
@@ -70,6 +70,48 @@ class Simulation {
     for (int tick = 0; tick < 1500; ++tick) RunTick();
   }
 
+  // After a power failure only a random bare majority returns, and an operator accepts that. The
+  // option stays for good. Returns false unless those controllers serve.
+  bool AcceptBareMajority(bool empties_disk) {
+    std::vector<Machine*> remaining;
+    for (Machine& machine : machines_) {
+      Crash(machine);
+      remaining.insert(remaining.begin() + random_.DrawBelow(remaining.size() + 1), &machine);
+    }
+    remaining.resize(machines_.size() / 2 + 1);
+    if (empties_disk) remaining.front()->disk.Clear();
+    for (const bool has_option : {false, true}) {
+      for (Machine* machine : remaining) Restart(*machine);
+      for (int tick = 0; tick < 1000; ++tick) RunTick();
+      for (const Machine* machine : remaining) {
+        if (machine->gate->report().is_serving() != has_option) return false;
+      }
+      if (!has_option) accepted_outage_id_ = remaining.back()->gate->FindOutageId(now_);
+    }
+    // The others' disks are older than the acceptance, and the present ones' are not.
+    for (Machine& machine : machines_) machine.old_disk = machine.disk;
+    return true;
+  }
+
+  // After a power failure, only a bare majority with the oldest copies returns, and the last of
+  // those disks is empty. Returns whether any of them serves.
+  bool StartWithoutNewestCopy() {
+    std::vector<Machine*> remaining;
+    for (Machine& machine : machines_) {
+      Crash(machine);
+      remaining.push_back(&machine);
+    }
+    std::ranges::stable_sort(remaining, {}, [](const Machine* machine) {
+      return machine->disk.copy().value().revision();
+    });
+    remaining.resize(machines_.size() / 2 + 1);
+    remaining.back()->disk.Clear();
+    for (Machine* machine : remaining) Restart(*machine);
+    for (int tick = 0; tick < 1000; ++tick) RunTick();
+    return std::ranges::any_of(
+        remaining, [](const Machine* machine) { return machine->gate->report().is_serving(); });
+  }
+
   // From now on a disk fault empties any disk, and rolls back none.
   void EnableLossOfSeveralDisks() { empties_several_disks_ = true; }
 
@@ -96,9 +138,10 @@ class Simulation {
       });
     }
 
-    void StartMember(const gate::Generation& generation,
-                     const std::optional<gate::Admission>&) override {
-      simulation->Schedule(*this, [this, generation] {
+    void StartMember(const gate::Generation& generation, const std::optional<gate::Admission>&,
+                     uint64_t member_nonce) override {
+      simulation->Schedule(*this, [this, generation, member_nonce] {
+        disk.set_member_nonce(member_nonce);
         disk.clear_copy();
         disk.mutable_copy()->set_generation(generation.number());
         *disk.mutable_copy()->mutable_value() = generation.seed();
@@ -142,7 +185,7 @@ class Simulation {
     Crash(machine);
     machine.gate = std::make_unique<BootstrapProtocol>(
         machine, GateOptions{machine.index, static_cast<uint32_t>(machines_.size()),
-                             accept_bare_majority_, random_.DrawBits()});
+                             accepted_outage_id_, random_.DrawBits()});
   }
 
   void InjectFault(uint32_t bad_index) {
@@ -296,7 +339,7 @@ class Simulation {
     }
   }
 
-  const bool accept_bare_majority_;
+  std::string accepted_outage_id_;
   Random random_;
   TimePoint now_;
   std::vector<Machine> machines_;
@@ -318,7 +361,7 @@ TEST(BootstrapProtocolTest, LosesNoWriteAndRecoversUnaided) {
     int promotion_count = 0;
     for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
       SCOPED_TRACE(fmt::format("controller_count {}, seed {}", controller_count, seed));
-      Simulation simulation(controller_count, seed, /*accept_bare_majority=*/false);
+      Simulation simulation(controller_count, seed);
       for (int round = 0; round < kRoundCount; ++round) ASSERT_TRUE(simulation.RunRound());
       ASSERT_FALSE(simulation.has_lost_write());
       generation_count += simulation.generation_count();
@@ -335,7 +378,7 @@ TEST(BootstrapProtocolTest, ForksNoHistoryUnlessAllDisksAreEmpty) {
     int recovery_count = 0;
     for (int seed = 0; seed < kSeedCount; ++seed) {
       SCOPED_TRACE(fmt::format("controller_count {}, seed {}", controller_count, seed));
-      Simulation simulation(controller_count, seed, /*accept_bare_majority=*/false);
+      Simulation simulation(controller_count, seed);
       ASSERT_TRUE(simulation.RunRound());
       simulation.EnableLossOfSeveralDisks();
       recovery_count += simulation.RunRound() ? 1 : 0;
@@ -348,7 +391,7 @@ TEST(BootstrapProtocolTest, ForksNoHistoryUnlessAllDisksAreEmpty) {
 
 TEST(BootstrapProtocolTest, RestoredStateFilesDoNotRepeatAGeneration) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
-    Simulation simulation(5, seed, /*accept_bare_majority=*/false);
+    Simulation simulation(5, seed);
     simulation.RestartWithUnreadableStateFiles();
     const size_t generation_count = simulation.generation_count();
     ASSERT_GT(generation_count, 0);
@@ -357,12 +400,27 @@ TEST(BootstrapProtocolTest, RestoredStateFilesDoNotRepeatAGeneration) {
   }
 }
 
+TEST(BootstrapProtocolTest, LeftoverAcceptanceLosesNoWrite) {
+  for (const uint32_t controller_count : {3, 5}) {
+    for (uint64_t seed = 0; seed < 150; ++seed) {
+      SCOPED_TRACE(fmt::format("controller_count {}, seed {}", controller_count, seed));
+      Simulation simulation(controller_count, seed);
+      ASSERT_TRUE(simulation.RunRound());
+      ASSERT_TRUE(simulation.AcceptBareMajority(/*empties_disk=*/false));
+      for (int round = 0; round < 2; ++round) ASSERT_TRUE(simulation.RunRound());
+      ASSERT_FALSE(simulation.StartWithoutNewestCopy());
+      ASSERT_FALSE(simulation.has_lost_write());
+    }
+  }
+}
+
 // Shows that the simulation detects a lost write, and why the option is off by default.
 TEST(BootstrapProtocolTest, BareMajorityCanLoseWrites) {
   bool has_lost_write = false;
-  for (uint64_t seed = 0; seed < 3000 && !has_lost_write; ++seed) {
-    Simulation simulation(3, seed, /*accept_bare_majority=*/true);
-    for (int round = 0; round < kRoundCount; ++round) simulation.RunRound();
+  for (uint64_t seed = 0; seed < 100 && !has_lost_write; ++seed) {
+    Simulation simulation(3, seed);
+    ASSERT_TRUE(simulation.RunRound());
+    ASSERT_TRUE(simulation.AcceptBareMajority(/*empties_disk=*/true));
     has_lost_write = simulation.has_lost_write();
   }
   EXPECT_TRUE(has_lost_write);

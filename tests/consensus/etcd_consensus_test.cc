@@ -196,27 +196,49 @@ TEST(EtcdConsensusTest, CommitsWhileEachMemberIsPaused) {
   }
 }
 
+// Starts the controllers `indices`, and then restarts them with the id that all of them report.
+void AcceptOutage(TestCluster& cluster, const std::vector<uint32_t>& indices) {
+  constexpr std::string_view kOption = "--accept-bare-majority ";
+  const auto get_id = [&](uint32_t index) {
+    const std::string state = cluster.DescribeState(index);
+    return state.contains(kOption) ? state.substr(state.find(kOption) + kOption.size(), 16) : "";
+  };
+  for (const uint32_t index : indices) cluster.Start(index);
+  std::string outage_id;
+  ASSERT_TRUE(WaitUntil([&] {
+    outage_id = get_id(indices.front());
+    return !outage_id.empty() &&
+           std::ranges::all_of(indices, [&](uint32_t index) { return get_id(index) == outage_id; });
+  }));
+  for (const uint32_t index : indices) cluster.Kill(index);
+  cluster.options().accepted_outage_id = outage_id;
+  for (const uint32_t index : indices) cluster.Start(index);
+}
+
 TEST(EtcdConsensusTest, OperatorCanAcceptABareMajority) {
   TestCluster cluster(3);
   cluster.StartAll();
   ASSERT_TRUE(cluster.WaitForVoters());
   cluster.WriteSequence(0, 10);
   cluster.KillAll();
-  cluster.options().accept_bare_majority = true;
-  for (const uint32_t index : {1, 2}) cluster.Start(index);
+  AcceptOutage(cluster, {1, 2});
   EXPECT_THAT(cluster.Read(1), IsSequenceValue(10));
 }
 
 TEST(EtcdConsensusTest, BareMajorityAppliesToOneColdStartOnly) {
   TestCluster cluster(3);
-  cluster.options().accept_bare_majority = true;
   cluster.StartAll();
   ASSERT_TRUE(cluster.WaitForVoters());
   cluster.WriteSequence(0, 10);
-  cluster.Kill(0);
+  cluster.KillAll();
+  AcceptOutage(cluster, {1, 2});
+  ASSERT_TRUE(cluster.WaitForVoters());
   cluster.SignalMember(1, SIGKILL);
-  ASSERT_TRUE(cluster.WaitForState(1, "cold start"));
-  EXPECT_THAT(cluster.DescribeState(1), testing::HasSubstr("needs 3 of 3"));
+  EXPECT_TRUE(cluster.WaitForState(1, "needs 3 of 3 controllers (2 reachable"));
+
+  cluster.KillAll();
+  for (const uint32_t index : {1, 2}) cluster.Start(index);
+  EXPECT_TRUE(cluster.WaitForState(1, "--accept-bare-majority"));
 }
 
 // The last 10 writes are on controllers 0, 1 and 2. The first two lose their disks in a power
@@ -247,8 +269,7 @@ TEST(EtcdConsensusTest, OperatorCanAcceptASingleCopy) {
   cluster.WriteSequence(0, 5);
   cluster.KillAll();
   for (const uint32_t index : {0, 1}) cluster.WipeDisk(index);
-  cluster.options().accept_bare_majority = true;
-  cluster.StartAll();
+  AcceptOutage(cluster, {0, 1, 2});
   EXPECT_THAT(cluster.Read(0), IsSequenceValue(10));
 }
 

@@ -54,7 +54,8 @@ class RequestedColdStartTest : public testing::Test, private GateHost {
 
   void SendReport(uint32_t, const gate::Report&) override {}
   void StopMember(uint64_t) override {}
-  void StartMember(const gate::Generation&, const std::optional<gate::Admission>&) override {}
+  void StartMember(const gate::Generation&, const std::optional<gate::Admission>&,
+                   uint64_t) override {}
   std::vector<std::string> ListPeerUrls() const override { return {}; }
 
   TimePoint now_;

@@ -1,5 +1,6 @@
 """Empty data directories start a new cluster only once."""
 
+import http.client
 import shutil
 
 import pytest
@@ -69,6 +70,35 @@ def test_accepted_loss_of_every_directory_gives_a_new_cluster_id(cluster):
     cluster.node_options = {"accept_lost_commits": cluster_id}
     cluster.start()
     assert cluster.get_gateway().get_status()["cluster_id"] != cluster_id
+
+
+@pytest.mark.parametrize("lost_record_count", [0, 2])
+def test_leftover_acceptance_does_not_start_empty_directories(cluster, lost_record_count):
+    def has_other_id(cluster_id):
+        try:
+            return cluster.get_gateway().fetch_json("/v1/status")["cluster_id"] != cluster_id
+        except (OSError, http.client.HTTPException):
+            return False  # The gateway closes its connections.
+
+    def accept_loss(cluster_id):
+        cluster.node_options = {"accept_lost_commits": cluster_id}
+        cluster.start_nodes(*cluster.nodes)
+        wait_until(lambda: has_other_id(cluster_id), "the cluster has a new id")
+        cluster.wait_until_healthy()
+        return cluster.get_gateway().get_status()["cluster_id"]
+
+    train_and_stop(cluster)
+    first_id = cluster.read_config()["cluster_id"]
+    second_id = accept_loss(first_id)
+    for directory in cluster.list_start_directories():
+        wait_until(lambda path=directory: list(path.glob(f"*.{second_id}")), "the id is recorded")
+    cluster.stop()
+    for directory in cluster.list_start_directories()[:lost_record_count]:
+        shutil.rmtree(directory)
+    for name in cluster.nodes:
+        cluster.wipe_disk(name)
+    cluster.expect_stop(f"pass --accept-lost-commits {second_id}")
+    assert accept_loss(second_id) not in (first_id, second_id)
 
 
 def test_first_start_waits_until_it_can_be_recorded(cluster):

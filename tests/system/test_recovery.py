@@ -1,5 +1,6 @@
 """`neurocut up` after kill -9 of every process."""
 
+import re
 import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -86,8 +87,15 @@ def test_bare_majority_of_controllers_starts_only_on_request(start_cluster):
     cluster.stop()
     (cluster.directory / "nodes/controller-2/identity").write_text("format_version = 99\n")
     options = {"data_dir": cluster.directory, "detach": True, "start_timeout": 4}
-    assert "not ready" in get_error_output("up", **options)
-    cluster.start(accept_bare_majority=True)
+    error = get_error_output("up", accept_bare_majority=True, **options)
+    assert "has no effect without the id" in error
+    assert "not ready" in error
+    # On busy cores the controllers may not have met by then.
+    while not (match := re.search(r"--accept-bare-majority (\w+),", error)):
+        options["start_timeout"] *= 2
+        assert options["start_timeout"] <= 64, error
+        error = get_error_output("up", **options)
+    cluster.start(accept_bare_majority=match[1])
     assert cluster.get_gateway().get_model_state() == state
 
     cluster.kill_node("controller-0")

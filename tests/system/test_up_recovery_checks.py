@@ -65,7 +65,17 @@ def test_empty_nodes_directory_is_refused(start_cluster, tmp_path, server_count)
     shutil.rmtree(nodes_directory)
     assert f"--accept-lost-commits {status['cluster_id']}" in get_start_error(cluster)
     cluster.start(accept_lost_commits=status["cluster_id"])
-    assert get_cluster_id(cluster) != status["cluster_id"]
+    second_id = get_cluster_id(cluster)
+    assert second_id != status["cluster_id"]
+
+    started_directory = cluster.directory / "cluster/started"
+    wait_until(lambda: list(started_directory.glob(f"*.{second_id}")), "the id is recorded")
+    cluster.stop()
+    shutil.rmtree(nodes_directory)
+    error = get_start_error(cluster, accept_lost_commits=status["cluster_id"])
+    assert f"--accept-lost-commits {second_id}" in error
+    cluster.start(accept_lost_commits=second_id)
+    assert get_cluster_id(cluster) not in (status["cluster_id"], second_id)
 
 
 def test_files_without_commits_are_no_node_data(start_cluster, tmp_path, monkeypatch):

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <memory>
 
+#include "base/notes.h"
 #include "cluster/cluster_config.h"
 #include "roles/run_node.h"
 #include "tools/cli/command.h"
@@ -25,7 +26,7 @@ void AddNodeCommand(CLI::App& app) {
       .add_option("--threads", options->thread_count,
                   "Threads (default: from the cluster file, else this node's share of the cores)")
       ->check(CLI::Range(1U, cluster::kMaxThreadCount));
-  AddBareMajorityFlag(command, options->accept_bare_majority);
+  AddBareMajorityOption(command, options->accepted_outage_id);
   AddOmittedBatchesOption(command, options->accepted_omission_version);
   AddLostCommitsOptions(command, options->accepted_cluster_id, options->kept_cluster_id);
   SetCommandAction(command, [options] {
@@ -60,10 +61,22 @@ void AddOmittedBatchesOption(CLI::App& command, uint64_t& accepted_omission_vers
       ->check(CLI::PositiveNumber);
 }
 
-void AddBareMajorityFlag(CLI::App& command, bool& accept_bare_majority) {
-  command.add_flag("--accept-bare-majority", accept_bare_majority,
-                   "Start once although only a bare majority of controllers is left, or most of "
-                   "their disks are empty. May lose acknowledged training");
+void AddBareMajorityOption(CLI::App& command, std::string& accepted_outage_id) {
+  // Earlier releases took no value. A service file that still has that form must start its node.
+  command
+      .add_option_function<std::string>(
+          "--accept-bare-majority",
+          [&accepted_outage_id](const std::string& outage_id) {
+            accepted_outage_id = outage_id;
+            if (!outage_id.empty()) return;
+            PrintNote(
+                "--accept-bare-majority has no effect without the id that a waiting controller "
+                "logs");
+          },
+          "Start although only a bare majority of controllers is left, or most of their disks are "
+          "empty. A waiting controller logs the id. May lose acknowledged training")
+      ->type_name("OUTAGE_ID")
+      ->expected(0, 1);
 }
 
 }  // namespace neurocut::tools

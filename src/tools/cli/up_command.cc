@@ -64,7 +64,7 @@ void AddUpCommand(CLI::App& app) {
       .add_option("--start-timeout", options->start_timeout_seconds,
                   "Seconds after which a cluster that is not ready is stopped")
       ->capture_default_str();
-  AddBareMajorityFlag(command, options->accept_bare_majority);
+  AddBareMajorityOption(command, options->accepted_outage_id);
   AddOmittedBatchesOption(command, options->accepted_omission_version);
   AddLostCommitsOptions(command, cluster.accepted_cluster_id, cluster.kept_cluster_id);
   SetCommandAction(command, [options] { return RunLocalCluster(*options); });

@@ -13,6 +13,7 @@
 #include "roles/copied_data.h"
 #include "roles/data_directory.h"
 #include "roles/origin_file.h"
+#include "roles/start_record.h"
 #include "storage/log_files.h"
 #include "tools/launcher/node_directories.h"
 #include "transport/posix_directory.h"
@@ -73,6 +74,13 @@ const wire::AcceptedLoss& GetLatestLoss(const std::vector<wire::AcceptedLoss>& l
   return *std::ranges::max_element(losses, {}, &wire::AcceptedLoss::epoch);
 }
 
+// The id that an acceptance must name if no node has data.
+std::string ReadRecordedId(const LocalCluster& cluster) {
+  const std::string& first_id = cluster.config.cluster_id;
+  return replication::GetPublicClusterId(
+      first_id, roles::StartRecord::ReadLatestLoss(cluster.paths.GetConfigDirectory(), first_id));
+}
+
 }  // namespace
 
 Status WriteFirstStartMarker(const fs::path& config_directory) {
@@ -102,19 +110,21 @@ Status CheckNodesHaveData(const LocalCluster& cluster, const std::string& accept
     ASSIGN_OR_RETURN(const auto losses, ReadAcceptedLosses(cluster));
     if (losses.size() > 1) return OkStatus();
   }
-  if (accepted_cluster_id == cluster.config.cluster_id) {
+  const std::string present_id = ReadRecordedId(cluster);
+  if (accepted_cluster_id == present_id) {
     RETURN_IF_ERROR(transport::OpenPosixDirectory(marker.parent_path()).status());
     return ReplaceFile(marker, "");
   }
   return MakeError(StatusCode::kDataLoss,
                    "{} holds no node's data; mount or restore it, or give up its commits with "
                    "--accept-lost-commits {}",
-                   cluster.paths.GetNodesDirectory().string(), cluster.config.cluster_id);
+                   cluster.paths.GetNodesDirectory().string(), present_id);
 }
 
 Status CheckAcceptedId(const LocalCluster& cluster, const std::string& accepted_cluster_id) {
   if (accepted_cluster_id.empty()) return OkStatus();
   ASSIGN_OR_RETURN(const auto losses, ReadAcceptedLosses(cluster));
+  if (losses.size() == 1 && accepted_cluster_id == ReadRecordedId(cluster)) return OkStatus();
   const auto get_id = [&](const wire::AcceptedLoss& loss) {
     return replication::GetPublicClusterId(cluster.config.cluster_id, loss);
   };
@@ -162,6 +172,23 @@ Status ConfirmMove(const fs::path& data_directory) {
     RETURN_IF_ERROR(roles::OriginFile::WriteOrigin(directory));
   }
   return OkStatus();
+}
+
+// Without a majority no gateway gets a report, so only the controllers' logs have the id.
+std::string DescribeOutage(const LocalCluster& cluster) {
+  constexpr std::string_view kStatePrefix = "[info] etcd: ";
+  for (const cluster::NodeConfig& node : cluster.config.nodes) {
+    if (node.role != runtime::Role::kController) continue;
+    const std::string log = ReadWholeFile(cluster.paths.GetLogFile(node.name)).value_or("");
+    const size_t start = log.rfind(kStatePrefix);
+    const auto holder = roles::DirectoryLock::FindHolder(cluster.paths.GetNodeDirectory(node.name));
+    if (start == std::string::npos || !holder.value_or(std::nullopt)) continue;
+    std::string_view state = std::string_view(log).substr(start + kStatePrefix.size());
+    state = state.substr(0, state.find('\n'));
+    if (state.contains("--accept-bare-majority"))
+      return fmt::format("; {} is {}", node.name, state);
+  }
+  return "";
 }
 
 std::string DescribeLackOfSpace(const LocalCluster& cluster) {

@@ -34,4 +34,8 @@ Status ConfirmMove(const std::filesystem::path& data_directory);
 // Returns an empty string unless a controller's disk is too full for its etcd member to start.
 std::string DescribeLackOfSpace(const LocalCluster& cluster);
 
+// Returns a clause with the value for --accept-bare-majority if a running controller waits for it,
+// and else nothing.
+std::string DescribeOutage(const LocalCluster& cluster);
+
 }  // namespace neurocut::tools

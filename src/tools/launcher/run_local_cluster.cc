@@ -121,12 +121,12 @@ Status AwaitReadiness(const UpOptions& options, const LocalCluster& cluster, Sup
     }
     if (now - start_time > std::chrono::seconds(options.start_timeout_seconds)) {
       return MakeError(StatusCode::kDeadlineExceeded,
-                       "the cluster was not ready within --start-timeout {} s: {}",
-                       options.start_timeout_seconds, readiness.detail);
+                       "the cluster was not ready within --start-timeout {} s: {}{}",
+                       options.start_timeout_seconds, readiness.detail, DescribeOutage(cluster));
     }
     if (now >= progress_time) {
       progress_time = now + kProgressInterval;
-      PrintLine("Waiting: " + readiness.detail);
+      PrintLine("Waiting: " + readiness.detail + DescribeOutage(cluster));
     }
   }
   return MakeError(StatusCode::kCancelled, "stopped before the cluster was ready");
@@ -161,7 +161,9 @@ void WriteMessage(const FileDescriptor& pipe, std::string_view message) {
 
 std::vector<std::string> ListNodeArguments(const UpOptions& options) {
   std::vector<std::string> arguments;
-  if (options.accept_bare_majority) arguments.emplace_back("--accept-bare-majority");
+  if (!options.accepted_outage_id.empty()) {
+    arguments.push_back("--accept-bare-majority=" + options.accepted_outage_id);
+  }
   if (options.accepted_omission_version != 0) {
     arguments.push_back(
         fmt::format("--accept-omitted-batches={}", options.accepted_omission_version));

@@ -10,7 +10,7 @@ namespace neurocut::tools {
 struct UpOptions {
   LocalClusterOptions cluster;
   bool is_detached = false;
-  bool accept_bare_majority = false;       // See EtcdOptions.
+  std::string accepted_outage_id;          // See EtcdOptions.
   uint64_t accepted_omission_version = 0;  // See ControllerOptions.
   uint32_t start_timeout_seconds = 900;
   // Gets the old layout's last steps before a resize deletes them. May be empty.

@@ -11,18 +11,22 @@ import subprocess
 
 import pytest
 from harness.cluster import Cluster
+from harness.machines import MachineCluster, OldMachines
 from harness.processes import get_error_output, is_stopped, run_neurocut, wait_until
-from harness.workload import PROBE_ROWS, make_batch
+from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 from test_lost_commits import (
     LOSS_MESSAGE,
     MAX_LINEAGE_SIZE,
     ROWS_PER_BATCH,
+    RunbookCluster,
+    accept_loss,
     check_stop,
     get_cluster_id,
     hide_copies,
     restore_controllers,
     start_and_copy_controllers,
     train_batches,
+    wait_for_loss_message,
     wait_for_new_id,
 )
 
@@ -102,6 +106,97 @@ def test_restore_in_place_after_sigterm_is_refused(create_scenario):
         restore_in_place(backup, cluster.get_data_directory(name))
     cluster.start_nodes(*cluster.nodes)
     check_stop(cluster, COPY_MESSAGE)
+
+
+def restore_changed_files(backup, directory):
+    """Like rsync --inplace, it skips a file with the backup's size and modification second."""
+
+    def get_attributes(path):
+        return path.exists() and (path.stat().st_size, int(path.stat().st_mtime))
+
+    for path in directory.rglob("*"):
+        if path.is_file() and not (backup / path.relative_to(directory)).exists():
+            path.unlink()
+    for source in backup.rglob("*"):
+        path = directory / source.relative_to(backup)
+        if source.is_file() and get_attributes(source) != get_attributes(path):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            copy_directory(source, path)
+
+
+@pytest.mark.parametrize("restore_backup", [restore_in_place, restore_changed_files])
+def test_restore_in_place_after_a_crash_is_refused(create_scenario, tmp_path, restore_backup):
+    cluster, _ = start_and_copy_controllers(create_scenario)
+    data_directory, backup = cluster.directory / "data", tmp_path / "backup"
+    pids = cluster.list_pids(*cluster.nodes)
+    with cluster.pause_processes(pids):
+        wait_until(lambda: all(map(is_stopped, pids)), "every thread has stopped")
+        copy_directory(data_directory, backup)
+    train_batches(cluster, 1)
+    cluster.stop()
+    # A periodic write of log/origin since the backup would reveal the restore by itself.
+    for path in data_directory.glob("*/*/log/origin"):
+        copy_directory(path, backup / path.relative_to(data_directory))
+    restore_backup(backup, data_directory)
+    cluster.start_nodes(*cluster.nodes)
+    check_stop(cluster, COPY_MESSAGE)
+
+
+def add_node(cluster, host_index, role):
+    """Returns the node's name."""
+    hosts_file = cluster.directory / "added-hosts.txt"
+    hosts_file.write_text(f"{cluster.get_host(host_index)} zone-0 role={role} cores=1\n")
+    result = run_neurocut("cluster", "add", cluster.output_directory, hosts=hosts_file)
+    vars(cluster).pop("nodes", None)
+    cluster.copy_host_directory(cluster.get_host(host_index))
+    return re.search(r"Joining: +(\S+)", result.stdout)[1]
+
+
+class RunbookMachineCluster(RunbookCluster, MachineCluster):
+    pass
+
+
+def test_node_whose_id_was_reused_still_reports_lost_commits(create_scenario, tmp_path):
+    """All disks but those of an added gateway return to snapshots, and a server gets its id.
+
+    The cluster runs on a confirmed copy, so the renamed originals act as the snapshots.
+    """
+    scenario = create_scenario(
+        RunbookMachineCluster, model_text=PAYMENT_MODEL, partitions=1, replicas=2, gateways=1
+    )
+    cluster, old_machines = scenario.cluster, OldMachines(tmp_path / "old")
+    scenario.resources.callback(old_machines.stop)
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(0))
+    cluster.stop()
+    paths = [cluster.directory / "machines", cluster.output_directory]
+    for path in paths:
+        copy_directory(path.rename(path.with_suffix(".snapshot")), path)
+    hide_copies(*map(cluster.get_data_directory, cluster.list_names("controller")))
+    cluster.start()
+    gateway_name = add_node(cluster, 80, "gateway")
+    cluster.start_nodes(gateway_name)
+    cluster.wait_until_healthy()
+    cluster.get_gateway(1).train_batch(make_batch(1))
+    wait_until((cluster.get_data_directory(gateway_name) / "witness").exists, "it has evidence")
+    cluster.stop()
+    cluster.detach_host(cluster.get_host(80), old_machines)
+    for path in paths:
+        restore_by_rename(path.with_suffix(".snapshot"), path)
+    vars(cluster).pop("nodes", None)
+    cluster.start()
+    server_name = add_node(cluster, 81, "server")
+    old_machines.launch_node(gateway_name)
+    assert f"{gateway_name} has seen version" in wait_for_loss_message(cluster)
+
+    # The old gateway goes on dialling, and stops the cluster no more.
+    accept_loss(cluster)
+    cluster.start_nodes(server_name)
+    cluster.wait_until_healthy()
+    conflict = "and another node in that one"
+    conflict_count = cluster.count_log_lines(conflict)
+    wait_until(lambda: cluster.count_log_lines(conflict) > conflict_count + 3, "it is refused")
+    cluster.get_gateway().train_batch(make_batch(2))
 
 
 @pytest.fixture

@@ -13,10 +13,10 @@ SECTOR_BYTES = 512
 
 
 class BareMajorityCluster(FaultCluster):
-    accepts_bare_majority = False
+    outage_id = None
 
     def get_node_options(self, name):
-        return super().get_node_options(name) | {"accept_bare_majority": self.accepts_bare_majority}
+        return super().get_node_options(name) | {"accept_bare_majority": self.outage_id}
 
 
 def rename_register_key(etcd_directory):
@@ -77,7 +77,8 @@ def test_logs_restore_etcd_when_every_copy_is_damaged(create_scenario, damage_fi
     cluster, expected_state, directories = train_and_stop(create_scenario)
     for directory in directories:
         damage_files(directory)
-    cluster.accepts_bare_majority = needs_flag
+    if needs_flag:
+        cluster.outage_id = cluster.fetch_outage_id(*cluster.list_names("controller"))
     cluster.start()
     assert cluster.get_gateway().get_model_state() == expected_state
     assert cluster.count_log_lines(RESTORE_MESSAGE) > 0

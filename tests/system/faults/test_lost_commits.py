@@ -148,6 +148,8 @@ def accept_loss(cluster, names=None, kept_id=None):
     old_id = re.search(r"--accept-lost-commits (\w+)", wait_for_loss_message(cluster))[1]
     names = names or cluster.list_names("controller")
     cluster.kill_nodes(*names)
+    if len(names) < len(cluster.list_names("controller")):
+        accept_bare_majority(cluster, *names)
     cluster.controller_options |= {"accept_lost_commits": old_id, "keep_history": kept_id}
     cluster.start_nodes(*names)
     wait_for_new_id(cluster, old_id)
@@ -368,6 +370,10 @@ def wait_for_new_generation(cluster, name="controller-0"):
     )
 
 
+def accept_bare_majority(cluster, *names):
+    cluster.controller_options["accept_bare_majority"] = cluster.fetch_outage_id(*names)
+
+
 def lose_two_controllers(create_scenario, cold_start_count=0):
     """Returns a cluster that runs on an old controller-2 and an empty controller-1."""
     cluster, _ = start_and_copy_controllers(create_scenario)
@@ -380,13 +386,52 @@ def lose_two_controllers(create_scenario, cold_start_count=0):
     train_batches(cluster, 3)
     for _ in range(cold_start_count):
         cluster.kill_nodes("controller-0", "controller-1")
-        cluster.controller_options["accept_bare_majority"] = True
+        accept_bare_majority(cluster, "controller-0", "controller-1")
         cluster.start_nodes("controller-0", "controller-1")
         wait_for_new_generation(cluster)
     cluster.kill_nodes("controller-0", "controller-1")
     cluster.wipe_disk("controller-1")
-    cluster.controller_options["accept_bare_majority"] = True
+    accept_bare_majority(cluster, "controller-1", "controller-2")
     return cluster
+
+
+@pytest.mark.parametrize("has_outage_id", [True, False])
+def test_leftover_bare_majority_option_loses_no_commit(create_scenario, has_outage_id):
+    """After a power failure, zone 0 is the only one with the last commit, and boots late.
+
+    The earlier outage had the same two controllers, and the same one of their disks was empty.
+    """
+    cluster = create_scenario(
+        RunbookCluster, model_text=PAYMENT_MODEL, partitions=1, replicas=3, gateways=3
+    ).cluster
+    names = [*cluster.list_zone("zone-1"), *cluster.list_zone("zone-2")]
+    controllers = [name for name in names if name.startswith("controller")]
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(0))
+    # Commits end first, so that the remaining disk has all of them.
+    cluster.kill_nodes(*cluster.list_names("server"))
+    cluster.wait_for_phase("blocked")
+    cluster.stop()
+    cluster.wipe_disk(controllers[0])
+    accept_bare_majority(cluster, *controllers)
+    cluster.start_nodes(*controllers)
+    wait_for_new_generation(cluster, controllers[0])
+    cluster.start_nodes(*cluster.nodes.keys() - controllers)
+    cluster.wait_until_healthy()
+    if not has_outage_id:
+        cluster.controller_options["accept_bare_majority"] = True
+
+    cluster.kill_nodes(*cluster.list_zone("zone-2"))
+    cluster.get_gateway().train_batch(make_batch(1))
+    cluster.stop()
+    for name in cluster.list_zone("zone-1"):
+        cluster.wipe_disk(name)
+    leftover_id = cluster.controller_options["accept_bare_majority"]
+    assert cluster.fetch_outage_id(*controllers) != leftover_id
+    cluster.start()
+    assert get_cluster_id(cluster) == cluster.read_config()["cluster_id"]
+    with open_client(cluster) as client:
+        assert client.get_applied_sequences("ledger") == [range(2)]
 
 
 def test_stop_ends_when_a_controller_returns_with_the_commits(create_scenario):
@@ -492,8 +537,9 @@ def test_empty_controller_does_not_complete_a_majority_for_a_lost_history(
     if not has_servers:
         cluster.kill_nodes(*cluster.list_names("server"))
     cluster.wipe_disk("controller-1")
-    cluster.controller_options = {"accept_bare_majority": True}
+    cluster.controller_options = {}
     lost_names = ["controller-0", "controller-1"]
+    accept_bare_majority(cluster, *lost_names)
     cluster.start_nodes(*lost_names)
     wait_for_loss_message(cluster)
 
@@ -507,7 +553,8 @@ def test_empty_controller_does_not_complete_a_majority_for_a_lost_history(
         cluster.wait_for_log_line("start it with an empty one", name)
         cluster.kill_nodes(name)
         cluster.wipe_disk(name)
-    cluster.controller_options = {"accept_bare_majority": True}
+    cluster.controller_options = {}
+    accept_bare_majority(cluster, *lost_names)
     cluster.start_nodes(*lost_names, *([] if has_servers else cluster.list_names("server")))
     cluster.wait_until_healthy()
     with open_client(cluster) as client:
@@ -593,6 +640,7 @@ def test_commits_that_return_in_a_cold_start_after_an_acceptance_halt_no_control
     cluster = lose_two_controllers(create_scenario)
     cluster.stop()
     accept_loss_without_a_commit(cluster, ["controller-1", "controller-2"])
+    accept_bare_majority(cluster, "controller-0", "controller-1")
     # controller-1 gets the returning head before it can read the acceptance from etcd.
     cluster.start_nodes(*(cluster.nodes.keys() - {"controller-2"}))
     wait_for_loss_message(cluster)

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -187,6 +188,23 @@ class FaultCluster(Deployment):
 
     def wait_for_log_line(self, text, name=""):
         wait_until(lambda: self.count_log_lines(text, name), f"the log of {name!r} has {text!r}")
+
+    def fetch_outage_id(self, *names):
+        """Runs the stopped controllers `names` until all log one id for --accept-bare-majority."""
+
+        def read_id(name):
+            state = self.get_log_file(name).read_text().rpartition("[info] etcd: ")[2]
+            match = re.match(r".*--accept-bare-majority (\w+),", state)
+            return match and match[1]
+
+        def read_common_id():
+            outage_ids = set(map(read_id, names))
+            return len(outage_ids) == 1 and outage_ids.pop()
+
+        self.start_nodes(*names)
+        outage_id = wait_until(read_common_id, "the controllers log the id of their outage")
+        self.kill_nodes(*names)
+        return outage_id
 
     def wait_for_checkpoint(self):
         """Waits for a complete checkpoint that covers the present version, and returns its own."""
