@@ -34,6 +34,11 @@ Nodes DrawServerShare(const SimulatedCluster& cluster, Random& random) {
   return servers;
 }
 
+Nodes DrawGroup(const SimulatedCluster& cluster, Random& random) {
+  const runtime::Topology& topology = cluster.topology();
+  return topology.ListGroupMembers(PartitionId(random.DrawBelow(topology.partition_count)));
+}
+
 Nodes SelectCoordinator(const SimulatedCluster& cluster, Random& /*random*/) {
   return {cluster.GetCoordinator()};
 }
@@ -103,6 +108,7 @@ std::map<std::string, Fault> ListFaults() {
       {"pause-server", MakeFault(DrawServer, PauseNodes)},
       {"kill-server", MakeFault(DrawServer, KillNodes<Crash::kProcess>)},
       {"replace-server", MakeFault(DrawServer, ReplaceMachines)},
+      {"kill-group", MakeFault(DrawGroup, KillNodes<Crash::kProcess>)},
       {"pause-coordinator", MakeFault(SelectCoordinator, PauseNodes)},
       {"kill-coordinator", MakeFault(SelectCoordinator, KillNodes<Crash::kProcess>)},
       {"isolate-fifth", MakeFault(DrawServerShare<5>, IsolateNodes)},

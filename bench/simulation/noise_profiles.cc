@@ -78,6 +78,25 @@ std::unique_ptr<NoisyHosts> StartSlowGroup(Scheduler& scheduler, SimulatedCluste
   return nullptr;
 }
 
+// The coordinator's host stalls, and its tunnel then drops a burst of packets. That stalls the
+// links to a third of the servers for one or two TCP retransmission timeouts.
+void RepeatCoordinatorLosses(Scheduler& scheduler, SimulatedCluster& cluster, Random random) {
+  const NodeId coordinator = cluster.GetCoordinator();
+  cluster.StallHost(coordinator, 80ms);
+  std::vector<NodeId> servers = ListServers(cluster);
+  std::erase_if(servers, [&](NodeId) { return random.DrawBelow(3) != 0; });
+  cluster.network().AddCut(servers, {coordinator}, CutKind::kDelay,
+                           random.DrawBool(0.5) ? 300ms : 700ms);
+  scheduler.Schedule(
+      1500ms, [=, &scheduler, &cluster] { RepeatCoordinatorLosses(scheduler, cluster, random); });
+}
+
+std::unique_ptr<NoisyHosts> StartSlowCoordinator(Scheduler& scheduler, SimulatedCluster& cluster,
+                                                 uint64_t seed) {
+  RepeatCoordinatorLosses(scheduler, cluster, Random(seed));
+  return MakeHostProfile({})(scheduler, cluster, seed);
+}
+
 // The mean wakeup delay at `quantile` of the hosts (journal/wakeup-delays.md).
 Duration GetMeanWakeupDelay(double quantile) {
   constexpr auto kPoints = std::to_array<std::pair<double, double>>(
@@ -122,6 +141,7 @@ std::map<std::string, NoiseProfile> ListNoiseProfiles() {
       {"wakeups", StartWakeupDelays},
       {"slow-server", StartSlowServer},
       {"slow-group", StartSlowGroup},
+      {"slow-coordinator", StartSlowCoordinator},
       {"pauses", StartPauses},
   };
 }

@@ -32,10 +32,18 @@ void UsageRecorder::OnSend(NodeId sender, std::span<const NodeId> receivers,
       static_cast<double>(std::ssize(receivers) - std::ranges::count(receivers, sender));
   const auto message_size = static_cast<double>(costs_.get_message_size(message));
   if (message.has_prepare() && !prepare_time_) prepare_time_ = scheduler_.now();
+  TypeUsage& usage = usage_by_type_[message.body_case()];
+  const auto find_controller_traffic = [&](NodeId node) -> ControllerTraffic* {
+    if (cluster_.topology().GetRole(node) != runtime::Role::kController) return nullptr;
+    return node == cluster_.GetCoordinator() ? &usage.coordinator : &usage.followers;
+  };
+  if (auto* traffic = find_controller_traffic(sender)) traffic->sent_count += message_count;
   for (const NodeId receiver : receivers) {
-    if (receiver != sender) nodes_[receiver].received_byte_count += message_size;
+    if (receiver == sender) continue;
+    nodes_[receiver].received_byte_count += message_size;
+    if (auto* traffic = find_controller_traffic(receiver)) ++traffic->received_count;
   }
-  for (Traffic* traffic : {&nodes_[sender].sent, &traffic_by_type_[message.body_case()]}) {
+  for (Traffic* traffic : {&nodes_[sender].sent, &usage.cluster}) {
     traffic->message_count += message_count;
     traffic->byte_count += message_count * message_size;
   }
@@ -84,11 +92,20 @@ void UsageRecorder::PrintRole(runtime::Role role) const {
 }
 
 void UsageRecorder::PrintMessageTypes() const {
-  fmt::print("\n{:20}{:>12}{:>16}\n", "whole cluster", "messages/s", "MB/s");
-  for (const auto& [type, traffic] : traffic_by_type_) {
-    fmt::print(
-        "{:20}{:12.0f}{:16.1f}\n", wire::Envelope::descriptor()->FindFieldByNumber(type)->name(),
-        traffic.message_count / recorded_seconds_, traffic.byte_count / 1e6 / recorded_seconds_);
+  fmt::print("\n{:20}{:>12}{:>8}{:>24}{:>24}\n", "whole cluster", "messages/s", "MB/s",
+             "coordinator: out / in", "a follower: out / in");
+  const auto format_rates = [this](const ControllerTraffic& traffic, uint32_t node_count) {
+    const double seconds = recorded_seconds_ * std::max(1U, node_count);
+    return fmt::format("{:.0f} / {:.0f}", traffic.sent_count / seconds,
+                       traffic.received_count / seconds);
+  };
+  for (const auto& [type, usage] : usage_by_type_) {
+    fmt::print("{:20}{:12.0f}{:8.1f}{:>24}{:>24}\n",
+               wire::Envelope::descriptor()->FindFieldByNumber(type)->name(),
+               usage.cluster.message_count / recorded_seconds_,
+               usage.cluster.byte_count / 1e6 / recorded_seconds_,
+               format_rates(usage.coordinator, 1),
+               format_rates(usage.followers, cluster_.topology().controller_count - 1));
   }
 }
 

@@ -29,6 +29,15 @@ class UsageRecorder final : private Observer {
     double message_count = 0;
     double byte_count = 0;
   };
+  struct ControllerTraffic {
+    double sent_count = 0;
+    double received_count = 0;
+  };
+  struct TypeUsage {
+    Traffic cluster;
+    ControllerTraffic coordinator;
+    ControllerTraffic followers;  // Their sum.
+  };
   struct NodeUsage {
     Traffic sent;
     double received_byte_count = 0;
@@ -47,7 +56,7 @@ class UsageRecorder final : private Observer {
   const TimePoint start_time_;
   double recorded_seconds_ = 0;
   runtime::NodeTable<NodeUsage> nodes_;
-  std::map<wire::Envelope::BodyCase, Traffic> traffic_by_type_;
+  std::map<wire::Envelope::BodyCase, TypeUsage> usage_by_type_;
   const wire::Record first_record_;
   wire::Record last_record_;
   TimePoint last_commit_time_;

@@ -11,6 +11,9 @@ namespace {
 constexpr int64_t kTicksBeforePing = 2;
 // Limits the handshakes of a link scan, which would otherwise stall a server of a large cluster.
 constexpr uint32_t kScannedLinksPerTick = 16;
+// In a larger cluster, a scan opens no further links. A new path can take seconds to open there, so
+// it would seem broken, and both of its ends would start scans of their own.
+constexpr uint32_t kMaxFullScanNodeCount = 8 * kScannedLinksPerTick;
 // If this node's own network is congested, every server seems silent. Repeated pings must not keep
 // it congested (journal/slow-hosts-in-steps.md).
 constexpr Duration kPingIntervalPerServer = 1ms;
@@ -20,6 +23,7 @@ constexpr Duration kPingIntervalPerServer = 1ms;
 FailureDetector::FailureDetector(runtime::Environment& base)
     : base_(base),
       tick_interval_(base.tuning().GetStatusInterval(base.topology())),
+      answered_ping_time_(base.GetTime()),
       link_scan_cursor_(base.self().value()) {}
 
 bool FailureDetector::ConsumeMessage(NodeId sender, const wire::Envelope& message) {
@@ -37,6 +41,10 @@ bool FailureDetector::ConsumeMessage(NodeId sender, const wire::Envelope& messag
     Await(sender);
     return false;
   }
+  if (message.has_ping_reply()) {
+    answered_ping_time_ =
+        std::max(answered_ping_time_, peers_[sender].first_ping_time.value_or(kDistantPast));
+  }
   peers_[sender] = {.reply_tick = tick_};
   is_link_scan_requested_ |= message.has_link_scan_request();
   return message.has_ping_reply() || message.has_link_scan_request();
@@ -48,6 +56,11 @@ void FailureDetector::Multicast(std::span<const NodeId> peers, const wire::Envel
     for (const NodeId peer : peers) WatchPeer(peer);
   }
   base_.Multicast(peers, message);
+}
+
+void FailureDetector::KeepConnected(std::span<const NodeId> peers) {
+  kept_peers_.assign(peers.begin(), peers.end());
+  base_.KeepConnected(peers);
 }
 
 void FailureDetector::RunJob(runtime::JobQueue queue, runtime::Callback job,
@@ -106,6 +119,12 @@ std::optional<Duration> FailureDetector::GetSilence(NodeId peer) const {
   return GetTime() - *ping_time;
 }
 
+std::optional<Duration> FailureDetector::GetConfirmedSilence(NodeId peer) const {
+  const std::optional<TimePoint>& ping_time = peers_[peer].first_ping_time;
+  if (!ping_time) return std::nullopt;
+  return answered_ping_time_ - *ping_time;
+}
+
 void FailureDetector::WatchOneOf(std::span<const NodeId> peers) {
   if (std::ranges::any_of(peers, [this](NodeId peer) { return IsUnreachable(peer); })) {
     for (const NodeId peer : peers) WatchPeer(peer);
@@ -138,9 +157,11 @@ wire::FailureReport FailureDetector::MakeReport() const {
 }
 
 void FailureDetector::ContinueLinkScan() {
-  for (uint32_t count = 0; count < kScannedLinksPerTick; ++count) {
-    link_scan_cursor_ = (link_scan_cursor_ + 1) % topology().node_count();
-    WatchPeer(NodeId(link_scan_cursor_));
+  const bool is_full_scan = topology().node_count() <= kMaxFullScanNodeCount;
+  const size_t peer_count = is_full_scan ? topology().node_count() : kept_peers_.size();
+  for (uint32_t count = 0; count < kScannedLinksPerTick && peer_count != 0; ++count) {
+    link_scan_cursor_ = (link_scan_cursor_ + 1) % peer_count;
+    WatchPeer(is_full_scan ? NodeId(link_scan_cursor_) : kept_peers_[link_scan_cursor_]);
   }
 }
 

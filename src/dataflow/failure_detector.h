@@ -50,9 +50,17 @@ class FailureDetector final : public runtime::Environment {
   // Since the first unanswered ping of Await, if there is one. A refused connection counts as more
   // than every timeout.
   std::optional<Duration> GetSilence(NodeId peer) const;
+  // The part of GetSilence up to the last ping that any peer has answered, which no stall or queue
+  // of this node's own explains. It is negative if that ping was earlier.
+  std::optional<Duration> GetConfirmedSilence(NodeId peer) const;
   // Whether the peer has been silent for half of the pause timeout.
   bool IsUnresponsive(NodeId peer) const { return GetSilence(peer) >= tuning().pause_timeout / 2; }
 
+  // Sends a message that has no reply, and causes no ping.
+  void MulticastUnwatched(std::span<const NodeId> peers, const wire::Envelope& message) {
+    base_.Multicast(peers, message);
+  }
+  void WatchPeer(NodeId peer);
   // Checks the link to the most recently heard of `peers`, or to all if one is unreachable.
   void WatchOneOf(std::span<const NodeId> peers);
   bool IsUnreachable(NodeId peer) const;
@@ -60,6 +68,7 @@ class FailureDetector final : public runtime::Environment {
   wire::FailureReport MakeReport() const;
 
   void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override;
+  void KeepConnected(std::span<const NodeId> peers) override;
   void RunJob(runtime::JobQueue queue, runtime::Callback job, runtime::Callback on_done) override;
 
   NodeId self() const override { return base_.self(); }
@@ -77,7 +86,6 @@ class FailureDetector final : public runtime::Environment {
   uint64_t DrawRandomBits() override { return base_.DrawRandomBits(); }
   void FlushMessages() override { base_.FlushMessages(); }
   void RequestAdvance() override { base_.RequestAdvance(); }
-  void KeepConnected(std::span<const NodeId> peers) override { base_.KeepConnected(peers); }
   int64_t GetUnixTimeMs() const override { return base_.GetUnixTimeMs(); }
   void MulticastBulk(std::span<const NodeId> peers,
                      std::shared_ptr<const wire::Envelope> message) override {
@@ -107,7 +115,6 @@ class FailureDetector final : public runtime::Environment {
     int64_t start_tick = 0;  // Of the running job.
   };
 
-  void WatchPeer(NodeId peer);
   void ContinueLinkScan();
 
   runtime::Environment& base_;
@@ -117,6 +124,8 @@ class FailureDetector final : public runtime::Environment {
   TimePoint next_tick_time_ = kDistantPast;
   runtime::NodeTable<Peer> peers_;
   std::array<DiskQueue, 2> disk_queues_;  // For writes and for reads.
+  TimePoint answered_ping_time_;          // When the newest ping with an answer was sent.
+  std::vector<NodeId> kept_peers_;
   bool is_link_scan_requested_ = false;
   uint32_t link_scan_cursor_;
 };

@@ -42,30 +42,50 @@ std::pair<size_t, size_t> ReplicaBalance::CountNeighbors(const runtime::Member& 
   return counts;
 }
 
+// The coordinator runs this between two heartbeats, so the inner loop only reads counters.
 void ReplicaBalance::AssignPartitions(std::span<runtime::Member> new_servers) const {
-  std::vector<runtime::Member*> unassigned;
-  std::map<std::string_view, int> unassigned_counts;  // By zone.
-  for (runtime::Member& server : new_servers) {
-    unassigned.push_back(&server);
-    ++unassigned_counts[server.zone];
+  struct Domain {
+    std::vector<uint32_t> server_counts;  // By partition.
+    int unassigned_count = 0;
+  };
+  struct Candidate {
+    runtime::Member* server;
+    Domain* zone;
+    Domain* host;
+  };
+  using Domains = std::map<std::string_view, Domain>;
+  const auto get_domain = [this](Domains& domains, std::string_view name) {
+    Domain& domain = domains[name];
+    domain.server_counts.resize(groups_.size());
+    return &domain;
+  };
+  Domains zones;
+  Domains hosts;
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    for (const NodeId server : groups_[index]) {
+      ++get_domain(zones, topology_.GetMember(server).zone)->server_counts[index];
+      ++get_domain(hosts, topology_.GetMember(server).host)->server_counts[index];
+    }
   }
-  std::vector<std::vector<const runtime::Member*>> assigned(groups_.size());
+  std::vector<Candidate> unassigned;
+  for (runtime::Member& server : new_servers) {
+    unassigned.push_back({&server, get_domain(zones, server.zone), get_domain(hosts, server.host)});
+    ++unassigned.back().zone->unassigned_count;
+  }
+  std::vector<int> assigned_counts(groups_.size());
   while (!unassigned.empty()) {
-    const PartitionId partition(
-        std::ranges::max(std::views::iota(0U, topology_.partition_count), {}, [&](uint32_t index) {
-          return GetNeed(PartitionId(index), static_cast<int>(assigned[index].size()));
-        }));
-    const auto best = std::ranges::min_element(unassigned, {}, [&](const runtime::Member* server) {
-      auto [zone_count, host_count] = CountNeighbors(*server, partition);
-      zone_count +=
-          std::ranges::count(assigned[partition.value()], server->zone, &runtime::Member::zone);
-      host_count +=
-          std::ranges::count(assigned[partition.value()], server->host, &runtime::Member::host);
-      return std::tuple(zone_count, host_count, -unassigned_counts[server->zone]);
+    const uint32_t index = std::ranges::max(
+        std::views::iota(0U, topology_.partition_count), {},
+        [&](uint32_t other) { return GetNeed(PartitionId(other), assigned_counts[other]); });
+    const auto best = std::ranges::min_element(unassigned, {}, [index](const Candidate& candidate) {
+      return std::tuple(candidate.zone->server_counts[index], candidate.host->server_counts[index],
+                        -candidate.zone->unassigned_count);
     });
-    (*best)->partition = partition;
-    --unassigned_counts[(*best)->zone];
-    assigned[partition.value()].push_back(*best);
+    best->server->partition = PartitionId(index);
+    --best->zone->unassigned_count;
+    ++best->zone->server_counts[index];
+    ++best->host->server_counts[index];
+    ++assigned_counts[index];
     unassigned.erase(best);
   }
 }

@@ -132,8 +132,15 @@ bool ConnectivityMonitor::HasBetterConnectedPeer(NodeId coordinator) const {
 bool ConnectivityMonitor::DecideResignation(TimePoint takeover_time) {
   const TimePoint now = environment_.GetTime();
   if (!HasBetterConnectedPeer(environment_.self())) last_well_connected_time_ = now;
+  const runtime::Tuning& tuning = environment_.tuning();
+  // Each controller runs the view policy once in a status interval, so a peer's result may be that
+  // much older or newer. The timeout covers only a small cluster's interval.
+  const Duration update_delay =
+      peers_.HasStableLogMajority()
+          ? tuning.GetStatusInterval(environment_.topology()) - tuning.GetPollInterval()
+          : Duration();
   return now - std::max(takeover_time, last_well_connected_time_) >
-         environment_.tuning().GetPoorConnectivityTimeout();
+         tuning.GetPoorConnectivityTimeout() + update_delay;
 }
 
 }  // namespace neurocut::replication

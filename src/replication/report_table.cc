@@ -22,6 +22,11 @@ Duration ReportTable::GetMinGap() const {
          environment_.tuning().GetStatusInterval(environment_.topology());
 }
 
+bool ReportTable::HasSlowReports() const {
+  const runtime::Tuning& tuning = environment_.tuning();
+  return tuning.GetStatusInterval(environment_.topology()) > tuning.GetPollInterval();
+}
+
 bool ReportTable::ObserveReport(NodeId node, const wire::Timestamp& timestamp,
                                 const wire::FailureReport& report) {
   Entry& entry = entries_[node];
@@ -30,10 +35,21 @@ bool ReportTable::ObserveReport(NodeId node, const wire::Timestamp& timestamp,
     return false;
   }
   const TimePoint now = environment_.GetTime();
-  if (now - std::exchange(entry.report_time, now) >= GetMinGap()) entry.gap_end_time = now;
+  if (now - std::exchange(entry.report_time, now) >= GetMinGap()) {
+    entry.gap_end_time = now;
+    if (HasSlowReports() && environment_.topology().IsServer(node)) links_.MarkReachable(node);
+  }
   entry.timestamp = timestamp;
   entry.is_disk_stalled = report.is_disk_stalled();
-  links_.SetUnreachableNodes(node, runtime::ServerSet(report.unreachable_nodes()));
+  runtime::ServerSet unreachable_nodes(report.unreachable_nodes());
+  for (const NodeId peer : unreachable_nodes.ListServers()) {
+    // The node may not have pinged the peer since its return.
+    if (HasSlowReports() && environment_.topology().IsServer(peer) &&
+        now < entries_[peer].gap_end_time + GetMinGap()) {
+      unreachable_nodes.Erase(peer);
+    }
+  }
+  links_.SetUnreachableNodes(node, std::move(unreachable_nodes));
   return true;
 }
 

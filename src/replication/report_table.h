@@ -68,6 +68,9 @@ class ReportTable {
                      const wire::FailureReport& report);
   // A node must be silent for at least this long before a peer finds it unreachable.
   Duration GetMinGap() const;
+  // In a large cluster, the reports of a server's silence outlast it by seconds. They are then
+  // ignored, or the view policy would drop all of their senders to keep a group that has returned.
+  bool HasSlowReports() const;
   Duration GetLossWindow() const;
   runtime::ServerSet SelectServersWithLosses(uint32_t min_loss_count) const;
   bool IsMajority(const runtime::ServerSet& servers) const;

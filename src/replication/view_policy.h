@@ -21,6 +21,10 @@ class LinkGraph {
   void SetUnreachableNodes(NodeId node, runtime::ServerSet peers) {
     unreachable_nodes_[node] = std::move(peers);
   }
+  // Discards every report that `node` is unreachable.
+  void MarkReachable(NodeId node) {
+    for (runtime::ServerSet& peers : unreachable_nodes_) peers.Erase(node);
+  }
   bool AreConnected(NodeId first, NodeId second) const {
     return !GetUnreachableNodes(first).Contains(second) &&
            !GetUnreachableNodes(second).Contains(first);

@@ -4,11 +4,14 @@
 #include <utility>
 
 #include "base/random.h"
+#include "training/large_cluster.h"
 
 namespace neurocut::roles {
 namespace {
 
 constexpr Duration kMinStatusInterval = 20ms;
+// Only the coordinator answers a status, so each watched one costs the other controllers a ping.
+constexpr uint64_t kLargeClusterStatusesPerPing = 8;
 
 }  // namespace
 
@@ -69,7 +72,13 @@ void ControllerChannel::SendStatus(wire::ServerStatus status) {
   status.mutable_report()->set_sent_bytes(environment_.GetSentByteCount());
   wire::Envelope message;
   *message.mutable_server_status() = std::move(status);
-  environment_.Multicast(environment_.topology().ListControllers(), message);
+  const std::vector<NodeId> controllers = environment_.topology().ListControllers();
+  if (!training::IsLargeCluster(environment_.topology()) ||
+      (status_count_ + environment_.self().value()) % kLargeClusterStatusesPerPing == 0) {
+    return environment_.Multicast(controllers, message);
+  }
+  environment_.MulticastUnwatched(controllers, message);
+  environment_.WatchPeer(locator_.coordinator());
 }
 
 }  // namespace neurocut::roles

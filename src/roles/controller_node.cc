@@ -5,6 +5,7 @@
 #include "replication/lineage.h"
 #include "replication/open_segments.h"
 #include "runtime/process_probe.h"
+#include "training/large_cluster.h"
 #include "training/segment_writer.h"
 
 namespace neurocut::roles {
@@ -356,7 +357,11 @@ void ControllerNode::UpdateRole() {
   const runtime::Topology& topology = environment_.topology();
   std::vector<NodeId> nodes;
   for (const NodeId node : topology.ListNodes()) {
-    if (topology.GetRole(node) != runtime::Role::kController) nodes.push_back(node);
+    // Hundreds of hints would delay the first step, whose messages name the coordinator anyway.
+    const bool is_informed = topology.IsServer(node)
+                                 ? !training::IsLargeCluster(topology)
+                                 : topology.GetRole(node) == runtime::Role::kGateway;
+    if (is_informed) nodes.push_back(node);
   }
   // Gateways come last by id, and their news is the most urgent.
   std::ranges::reverse(nodes);

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/process_probe.h"
-
 namespace neurocut::roles {
 namespace {
 
@@ -39,8 +37,9 @@ void ServerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       channel_.locator().Observe(message.coordinator_hint());
       return;
     case wire::Envelope::kProcessProbe:
-      return runtime::AnswerProcessProbe(environment_, sender, message.process_probe(),
-                                         channel_.incarnation());
+      return probes_.HandleProbe(sender, message.process_probe());
+    case wire::Envelope::kProcessProbeReply:
+      return probes_.HandleReply(sender, message.process_probe_reply());
     case wire::Envelope::kPrepare:
       channel_.locator().Observe(Epoch(message.prepare().attempt().epoch()),
                                  NodeId(message.prepare().coordinator()));
@@ -94,7 +93,7 @@ TimePoint ServerNode::Advance() {
     compute_.DiscardExpiredTraces();
     storage_.DiscardExpiredStates();
   }
-  const TimePoint detector_time = environment_.Advance();
+  const TimePoint detector_time = std::min(environment_.Advance(), probes_.Advance());
   const TimePoint scrub_time = storage_.AdvanceScrub();
   if (compute_.EnforceMemoryBudget()) channel_.RequestStatus();
   if (now >= channel_.next_status_time()) SendStatus();

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "roles/controller_channel.h"
+#include "roles/probe_relay.h"
 #include "roles/server_compute.h"
 #include "roles/server_storage.h"
 
@@ -38,6 +39,7 @@ class ServerNode final : public runtime::Node {
 
   dataflow::FailureDetector environment_;  // Every part must use it, and not the base environment.
   ControllerChannel channel_;
+  ProbeRelay probes_{environment_, channel_.incarnation()};
   ThreadPool threads_;
   state::Replica replica_;
   ServerCompute compute_;

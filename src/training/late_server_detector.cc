@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kMinProbeInterval = 10ms;
 // Keeps the probes of one call at 500 a second.
 constexpr Duration kProbeIntervalPerServer = 2ms;
+// There, a server is late only after the pause timeout, which is many of the usual intervals.
+constexpr Duration kMinLargeClusterProbeInterval = 40ms;
+constexpr int kLargeClusterProbeIntervalFactor = 2;
 // Repeating work takes longer than a shorter stall.
 constexpr Duration kMinLateTimeout = 15ms;
 constexpr int kRoundTripsPerLateTimeout = 3;
@@ -23,6 +26,12 @@ LateServerDetector::LateServerDetector(runtime::Environment& environment, StepDe
 Duration LateServerDetector::GetProbeInterval(size_t server_count) {
   return std::max<Duration>(kMinProbeInterval,
                             kProbeIntervalPerServer * static_cast<int64_t>(server_count));
+}
+
+Duration LateServerDetector::ChooseProbeInterval(size_t server_count) const {
+  const Duration interval = GetProbeInterval(server_count);
+  if (!IsLargeCluster(environment_.topology())) return interval;
+  return std::max(kMinLargeClusterProbeInterval, kLargeClusterProbeIntervalFactor * interval);
 }
 
 Duration LateServerDetector::GetSilence(NodeId server) const {
@@ -44,7 +53,7 @@ void LateServerDetector::ProbeServers(std::span<const NodeId> servers, TimePoint
   const TimePoint now = environment_.GetTime();
   // Probes must not add to an overload of this node or its network.
   const Duration interval =
-      std::max(GetProbeInterval(servers.size()), 2 * round_trip_.value().value_or(0s));
+      std::max(ChooseProbeInterval(servers.size()), 2 * round_trip_.value().value_or(0s));
   for (const NodeId server : servers) {
     if (now < std::max(start_time, probe_times_[server]) + interval) continue;
     if (silence_start_times_.try_emplace(server, now).second) SendProbe(server);
@@ -70,7 +79,7 @@ void LateServerDetector::CheckProbes(const runtime::ServerSet& view) {
     return true;
   });
   const Duration resend_interval =
-      std::max(pause_timeout / 2, GetProbeInterval(silence_start_times_.size()));
+      std::max(pause_timeout / 2, ChooseProbeInterval(silence_start_times_.size()));
   for (const auto& [server, start_time] : silence_start_times_) {
     if (!has_stalled && now - start_time >= timeout) late_servers_.Insert(server);
     // A probe or its reply may be lost.

@@ -37,6 +37,7 @@ class LateServerDetector {
   static constexpr Duration kCheckInterval = 5ms;
 
  private:
+  Duration ChooseProbeInterval(size_t server_count) const;
   void SendProbe(NodeId server);
 
   runtime::Environment& environment_;

@@ -1,12 +1,16 @@
 #include "training/report_queue.h"
 
+#include "runtime/cluster_version.h"
 #include "runtime/process_probe.h"
+#include "training/large_cluster.h"
 
 namespace neurocut::training {
 namespace {
 
 // Queries share probes, which bounds the coordinator's work however many clients poll.
 constexpr int kMaxProbesPerStatusInterval = 4;
+// Fewer servers of a group are probed directly, which does not depend on the links between them.
+constexpr size_t kMinRelayedGroupSize = 4;
 
 }  // namespace
 
@@ -21,8 +25,15 @@ void ReportQueue::Submit(NodeId gateway, uint64_t request_id) {
 
 void ReportQueue::HandleProbeReply(NodeId node, const wire::ProcessProbeReply& reply) {
   const TimePoint probe_time = clock_.GetTimestampTime(reply.timestamp());
-  ProbeResult& result = results_[node];
-  if (probe_time > result.probe_time) result = {probe_time, reply.incarnation()};
+  const auto add_result = [&](NodeId probed_node, uint64_t incarnation) {
+    ProbeResult& result = results_[probed_node];
+    if (probe_time > result.probe_time) result = {probe_time, incarnation};
+  };
+  add_result(node, reply.incarnation());
+  for (const auto& entry : reply.relayed_replies()) {
+    const NodeId server(entry.server());
+    if (environment_.topology().IsServer(server)) add_result(server, entry.incarnation());
+  }
 }
 
 std::optional<uint64_t> ReportQueue::FindReportedIncarnation(NodeId node) const {
@@ -58,6 +69,25 @@ bool ReportQueue::IsComplete(Query& query) const {
   return true;
 }
 
+// A burst of one probe for each of 1,000 servers would delay the coordinator's heartbeats.
+void ReportQueue::SendRelayedProbes(wire::Envelope message, runtime::ServerSet& nodes) {
+  const runtime::Topology& topology = environment_.topology();
+  ++probe_round_count_;
+  for (PartitionId partition; partition.value() < topology.partition_count;
+       partition = partition.GetNext()) {
+    const std::vector<NodeId> members = nodes.ListGroupMembers(topology, partition);
+    if (members.size() < kMinRelayedGroupSize) continue;
+    // The last members are trainers. They take turns, since one may be down.
+    const NodeId relay = members[members.size() - 1 - probe_round_count_ % (members.size() / 2)];
+    message.mutable_process_probe()->clear_relayed_servers();
+    for (const NodeId member : members) {
+      nodes.Erase(member);
+      if (member != relay) message.mutable_process_probe()->add_relayed_servers(member.value());
+    }
+    environment_.Send(relay, message);
+  }
+}
+
 void ReportQueue::SendProbesIfDue() {
   const runtime::Tuning& tuning = environment_.tuning();
   const TimePoint now = environment_.GetTime();
@@ -66,15 +96,19 @@ void ReportQueue::SendProbesIfDue() {
   const bool is_resend = last_probe_time_ >= last_arrival_time_;
   if (now < last_probe_time_ + (is_resend ? tuning.GetPollInterval() : interval)) return;
   last_probe_time_ = now;
-  std::vector<NodeId> nodes;
+  runtime::ServerSet nodes;
   for (NodeId node; node.value() < environment_.topology().node_count(); node = node.GetNext()) {
     if (!IsConfirmedSince(node, last_arrival_time_) && FindReportedIncarnation(node)) {
-      nodes.push_back(node);
+      nodes.Insert(node);
     }
   }
   wire::Envelope message;
   *message.mutable_process_probe()->mutable_timestamp() = clock_.TakeTimestamp();
-  environment_.Multicast(nodes, message);
+  if (IsLargeCluster(environment_.topology()) &&
+      environment_.GetClusterVersion() >= runtime::kClusterVersion5) {
+    SendRelayedProbes(message, nodes);
+  }
+  environment_.Multicast(nodes.ListServers(), message);
 }
 
 void ReportQueue::SendAnswer(uint64_t request_id, const Query& query,

@@ -9,6 +9,7 @@
 
 #include "dataflow/failure_detector.h"
 #include "replication/peer_tracker.h"
+#include "runtime/server_set.h"
 #include "runtime/timestamp_clock.h"
 #include "training/replica_tracker.h"
 
@@ -46,6 +47,8 @@ class ReportQueue {
   bool IsAwaited(NodeId node, TimePoint time) const;
   // Advances query.awaited_node.
   bool IsComplete(Query& query) const;
+  // Removes from `nodes` the servers that get `message` through another member of their group.
+  void SendRelayedProbes(wire::Envelope message, runtime::ServerSet& nodes);
   void SendProbesIfDue();
   void SendAnswer(uint64_t request_id, const Query& query, const wire::ClusterReport& report);
 
@@ -57,6 +60,7 @@ class ReportQueue {
   runtime::NodeTable<ProbeResult> results_;
   TimePoint last_arrival_time_ = kDistantPast;
   TimePoint last_probe_time_ = kDistantPast;
+  size_t probe_round_count_ = 0;
 };
 
 }  // namespace neurocut::training

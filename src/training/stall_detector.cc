@@ -14,7 +14,19 @@ constexpr size_t kMaxIndependentUnresponsiveCount = 4;
 constexpr size_t kSecondObserverCount = 2;
 // A server with this many broken links is their common cause.
 constexpr int kMinIsolatedLinkCount = 3;
+constexpr size_t kMaxPingsPerCheck = 64;
 constexpr const char* kStragglerReason = "it is much slower than the others";
+
+// Some hosts of a large cluster are stalled at any time.
+size_t GetMaxIndependentCount(const runtime::Topology& topology) {
+  return std::max<size_t>(kMaxIndependentUnresponsiveCount, topology.server_count() / 32);
+}
+
+// Of the silent servers that other observers must report before all count as failed together. A
+// small cluster needs none, since a stall of as many links as servers is as rare as a lost zone.
+size_t GetMinConfirmedCount(const runtime::Topology& topology) {
+  return topology.server_count() / 64;
+}
 
 }  // namespace
 
@@ -75,22 +87,77 @@ std::vector<NodeId> StallDetector::PingServers(std::span<const NodeId> awaited_s
     unresponsive_servers.push_back(server);
     silences_[server].unresponsive_time = detector_.GetTime();
   }
-  // Finding the servers of a failed zone one attempt after another would take too long.
-  if (unresponsive_servers.size() > 1 && !std::exchange(has_pinged_all_, true)) {
-    for (const NodeId server : participants) detector_.Await(server, 0ms);
-  }
+  PingAllIfManyAreSilent(participants, unresponsive_servers);
   return unresponsive_servers;
+}
+
+// Finding the servers of a failed zone one attempt after another would take too long.
+void StallDetector::PingAllIfManyAreSilent(std::span<const NodeId> participants,
+                                           std::span<const NodeId> unresponsive_servers) {
+  if (!next_pinged_server_) {
+    if (unresponsive_servers.size() <= 1) return;
+    const runtime::ServerSet reported_servers = ListReportedServers();
+    const size_t reported_count = std::ranges::count_if(
+        unresponsive_servers, [&](NodeId server) { return reported_servers.Contains(server); });
+    if (reported_count < GetMinConfirmedCount(detector_.topology())) return;
+    next_pinged_server_ = NodeId(0);
+  }
+  const std::span remaining(std::ranges::lower_bound(participants, *next_pinged_server_),
+                            participants.end());
+  for (const NodeId server : remaining | std::views::take(kMaxPingsPerCheck)) {
+    detector_.Await(server, 0ms);
+    next_pinged_server_ = server.GetNext();
+  }
+}
+
+void StallDetector::PingOneStandby(std::span<const NodeId> unresponsive_servers) {
+  const runtime::Topology& topology = detector_.topology();
+  for (const NodeId server : unresponsive_servers) {
+    // The last members are trainers, whose time matters less than that of scorers.
+    for (const NodeId member :
+         topology.ListGroupMembers(topology.GetPartition(server)) | std::views::reverse) {
+      if (!plan_.view.Contains(member) || detector_.GetSilence(member)) continue;
+      detector_.Await(member, 0ms);
+      return;
+    }
+  }
+}
+
+runtime::ServerSet StallDetector::ListReportedServers() const {
+  runtime::ServerSet servers;
+  for (const Link& link : std::views::keys(reports_)) servers.Insert(link.second);
+  return servers;
+}
+
+Duration StallDetector::GetSilence(NodeId server) const {
+  const std::optional<Duration> silence = detector_.GetSilence(server);
+  if (!silence) return {};
+  // The last ping of a standby is a check old, and this allows as long for its round trip.
+  const Duration allowance = 2 * detector_.tuning().pause_timeout / kChecksPerPauseTimeout;
+  return std::min(*silence, std::max(*detector_.GetConfirmedSilence(server), {}) + allowance);
 }
 
 void StallDetector::RequestSecondObservers(std::span<const NodeId> unresponsive_servers) {
   const runtime::Topology& topology = detector_.topology();
+  const Duration pause_timeout = detector_.tuning().pause_timeout;
+  size_t queried_count = std::ranges::count_if(
+      unresponsive_servers, [this](NodeId server) { return queried_servers_.Contains(server); });
   for (const NodeId server : unresponsive_servers) {
-    if (queried_servers_.Contains(server)) continue;
+    if (queried_count >= GetMaxIndependentCount(topology)) return;
+    // An observer reports after half of the pause timeout, and most stalls end before that matters.
+    if (queried_servers_.Contains(server) ||
+        detector_.GetSilence(server) < plan_.timeout_scale * pause_timeout - pause_timeout / 2) {
+      continue;
+    }
     queried_servers_.Insert(server);
+    ++queried_count;
     std::vector<NodeId> members =
         participants_.ListGroupMembers(topology, topology.GetPartition(server));
-    for (const NodeId member : members) detector_.Await(member, 0ms);  // For HasResponsiveStandby.
-    std::erase(members, server);
+    if (unresponsive_servers.size() <= kMaxIndependentUnresponsiveCount) {
+      for (const NodeId member : members)
+        detector_.Await(member, 0ms);  // For HasResponsiveStandby.
+    }
+    std::erase_if(members, [this](NodeId member) { return detector_.IsUnresponsive(member); });
     wire::Envelope message;
     *message.mutable_attempt_query()->mutable_attempt() = plan_.id;
     message.mutable_attempt_query()->set_unresponsive_server(server.value());
@@ -113,22 +180,29 @@ std::optional<AttemptFailure> StallDetector::FindSilentServers(
     std::vector<NodeId> unresponsive_servers) {
   const runtime::Tuning& tuning = detector_.tuning();
   const TimePoint now = detector_.GetTime();
+  const size_t max_independent_count = GetMaxIndependentCount(detector_.topology());
   const size_t last_count = std::exchange(unresponsive_count_, unresponsive_servers.size());
   // While many late replies keep arriving, the delay was this controller's or the network's.
-  if (last_count > std::max(unresponsive_count_, kMaxIndependentUnresponsiveCount)) {
+  if (last_count > std::max(unresponsive_count_, max_independent_count)) {
     unresponsive_decrease_time_ = now;
   }
   if (now < unresponsive_decrease_time_ + tuning.pause_timeout / 2) return std::nullopt;
-  const bool has_common_cause = unresponsive_servers.size() > kMaxIndependentUnresponsiveCount;
+  const runtime::ServerSet reported_servers = ListReportedServers();
+  for (const NodeId server : unresponsive_servers) {
+    if (reported_servers.Contains(server) &&
+        GetSilence(server) >= plan_.timeout_scale * tuning.pause_timeout) {
+      confirmed_servers_.Insert(server);
+    }
+  }
+  const bool has_common_cause =
+      unresponsive_servers.size() > max_independent_count &&
+      confirmed_servers_.ListServers().size() >= GetMinConfirmedCount(detector_.topology());
   if (!has_common_cause) RequestSecondObservers(unresponsive_servers);
-  runtime::ServerSet reported_servers;
-  for (const Link& link : std::views::keys(reports_)) reported_servers.Insert(link.second);
   std::erase_if(unresponsive_servers, [&](NodeId server) {
     const Duration timeout = has_common_cause || reported_servers.Contains(server)
                                  ? tuning.pause_timeout
                                  : tuning.link_timeout;
-    return detector_.GetSilence(server) < plan_.timeout_scale * timeout ||
-           !HasResponsiveStandby(server);
+    return GetSilence(server) < plan_.timeout_scale * timeout || !HasResponsiveStandby(server);
   });
   if (unresponsive_servers.empty()) return std::nullopt;
   return AttemptFailure{.failed_servers = std::move(unresponsive_servers),
@@ -194,7 +268,7 @@ std::optional<AttemptFailure> StallDetector::FindReportedServer() {
 bool StallDetector::AddSilence(NodeId server, bool is_late, Silences& silences) const {
   const Duration link_timeout = detector_.tuning().link_timeout;
   if (is_late) {
-    silences.current = std::min(*detector_.GetSilence(server), link_timeout);
+    silences.current = std::min(GetSilence(server), link_timeout);
   } else {
     silences.past_sum += std::exchange(silences.current, {});
   }
@@ -270,12 +344,15 @@ std::optional<AttemptFailure> StallDetector::Diagnose(std::span<const NodeId> aw
     return now > entry.second.time + tuning.link_timeout ||
            !participants_.Contains(entry.first.first);
   });
-  if (auto failure = FindSilentServers(PingServers(awaited_servers))) return failure;
+  const std::vector<NodeId> unresponsive_servers = PingServers(awaited_servers);
+  if (auto failure = FindSilentServers(unresponsive_servers)) return failure;
   if (auto failure = FindReportedServer()) return failure;
   if (auto failure = FindSlowServer()) return failure;
   if (awaited_servers.size() == 1) {
     if (auto failure = CheckLastAwaitedServer(awaited_servers.front())) return failure;
   }
+  // It comes last, because a standby with an unanswered ping does not count as responsive.
+  PingOneStandby(unresponsive_servers);
   return CheckOwnWaits(awaited_servers);
 }
 

@@ -15,6 +15,9 @@ namespace neurocut::training {
 //
 // One observer cannot tell a paused server from a stalled link, and so must wait for the longer
 // link timeout. A server that is silent for two observers has failed after the pause timeout.
+//
+// The fault may also be the coordinator's. So a silence counts only as far as other servers have
+// answered later pings, and many silences are a failure only if other observers confirm some.
 class StallDetector {
  public:
   // The arguments must outlive this object.
@@ -58,6 +61,13 @@ class StallDetector {
   bool MayCatchUp(NodeId server, std::span<const NodeId> awaited_servers) const;
   // Returns the participants that are unresponsive, except those that may catch up.
   std::vector<NodeId> PingServers(std::span<const NodeId> awaited_servers);
+  void PingAllIfManyAreSilent(std::span<const NodeId> participants,
+                              std::span<const NodeId> unresponsive_servers);
+  // Its answer advances FailureDetector::GetConfirmedSilence.
+  void PingOneStandby(std::span<const NodeId> unresponsive_servers);
+  runtime::ServerSet ListReportedServers() const;
+  // 0 if no ping is unanswered.
+  Duration GetSilence(NodeId server) const;
   void RequestSecondObservers(std::span<const NodeId> unresponsive_servers);
   bool HasResponsiveStandby(NodeId server) const;
   std::optional<AttemptFailure> FindSilentServers(std::vector<NodeId> unresponsive_servers);
@@ -80,7 +90,8 @@ class StallDetector {
   TimePoint progress_time_ = kDistantPast;
   TimePoint computation_end_time_ = kDistantPast;  // No server is overdue until then.
   runtime::ServerSet queried_servers_;
-  bool has_pinged_all_ = false;
+  runtime::ServerSet confirmed_servers_;      // Those that have been silent for two observers.
+  std::optional<NodeId> next_pinged_server_;  // From the decision to ping all participants on.
   size_t unresponsive_count_ = 0;
   TimePoint unresponsive_decrease_time_ = kDistantPast;
 };

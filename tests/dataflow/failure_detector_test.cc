@@ -74,6 +74,22 @@ TEST(LargeClusterFailureDetectorTest, RepeatsFewerPingsButChecksAsOften) {
   EXPECT_EQ(base.TakeMessages().size(), 3);
 }
 
+TEST(LargeClusterFailureDetectorTest, LinkScanChecksOnlyTheLinksThatAreKeptOpen) {
+  FakeEnvironment base({.groups = {40, 10}}, NodeId(0));
+  FailureDetector detector(base);
+  const std::vector kept_peers = {NodeId(40), NodeId(80), NodeId(399)};
+  detector.KeepConnected(kept_peers);
+  wire::Envelope request;
+  request.mutable_link_scan_request();
+  for (int count = 0; count < 10; ++count) {
+    detector.ConsumeMessage(NodeId(400), request);
+    base.AdvanceTime(1s);
+    detector.Advance();
+  }
+  EXPECT_EQ(runtime::ServerSet(detector.MakeReport().unreachable_nodes()).ListServers(),
+            kept_peers);
+}
+
 TEST_F(FailureDetectorTest, OwnPauseCausesNoReport) {
   detector_.Send(peer_, {});
   detector_.RunJob(runtime::JobQueue::kDiskWrite, [] {}, [] {});

@@ -6,15 +6,20 @@
 #include <utility>
 
 #include "tests/simulation/fake_environment.h"
+#include "training/large_cluster.h"
 
 namespace neurocut::training {
 namespace {
 
 using Report = wire::StallReport;
 
-// 8 groups of 5 servers. The coordinator waits for server 0.
+// By default 8 groups of 5 servers. The coordinator waits for server 0.
 class StallDetectorTest : public testing::Test {
  protected:
+  explicit StallDetectorTest(uint32_t partition_count = 8, uint32_t replica_count = 5)
+      : base_({.groups = {partition_count, replica_count}},
+              NodeId(partition_count * replica_count)) {}
+
   struct RepeatedReport {
     uint32_t reporter;
     uint32_t peer;
@@ -26,10 +31,17 @@ class StallDetectorTest : public testing::Test {
     for (const TimePoint end_time = base_.GetTime() + duration; base_.GetTime() < end_time;
          base_.AdvanceTime(1ms)) {
       for (const auto& [receiver, message] : base_.TakeMessages()) {
-        if (silent_servers_.contains(receiver.value())) continue;
-        failures_.ConsumeMessage(receiver, {});
-        if (message.attempt_query().has_unresponsive_server())
-          second_observers_.insert(receiver.value());
+        ++message_count_;
+        if (is_network_stalled_ || silent_servers_.contains(receiver.value())) continue;
+        wire::Envelope reply;
+        if (message.has_ping()) reply.mutable_ping_reply();
+        failures_.ConsumeMessage(receiver, reply);
+        if (!message.attempt_query().has_unresponsive_server()) continue;
+        second_observers_.insert(receiver.value());
+        if (do_observers_confirm_) {
+          reports_.push_back(
+              {receiver.value(), message.attempt_query().unresponsive_server(), Report::SILENT});
+        }
       }
       for (const auto& [reporter, peer, kind] : reports_) {
         Report report;
@@ -50,14 +62,18 @@ class StallDetectorTest : public testing::Test {
     return failed_servers;
   }
 
-  FakeEnvironment base_{{.groups = {8, 5}}, NodeId(40)};
+  FakeEnvironment base_;
   const runtime::Tuning& tuning_ = base_.tuning();
   dataflow::FailureDetector failures_{base_};
-  AttemptPlan plan_{.view = runtime::ServerSet(std::string(5, '\xff'))};
+  AttemptPlan plan_{
+      .view = runtime::ServerSet(std::string(base_.topology().server_count() / 8, '\xff'))};
   StallDetector detector_{failures_, plan_, plan_.view};
   std::set<uint32_t> silent_servers_;
   std::vector<RepeatedReport> reports_;
   std::set<uint32_t> second_observers_;
+  bool do_observers_confirm_ = false;
+  bool is_network_stalled_ = false;
+  size_t message_count_ = 0;
 };
 
 TEST_F(StallDetectorTest, LongPassOnResponsiveServersIsNoStall) { EXPECT_FALSE(RunFor(5s)); }
@@ -168,6 +184,62 @@ TEST_F(StallDetectorTest, IdleRouterMeansALostMessageAndNoFailedServer) {
   reports_ = {{0, 0, Report::IDLE}};
   EXPECT_FALSE(RunFor(tuning_.link_timeout));
   EXPECT_TRUE(ListFailedServersWithin(tuning_.pause_timeout).empty());
+}
+
+TEST_F(StallDetectorTest, SilenceDuringTheCoordinatorsOwnStallDoesNotCount) {
+  is_network_stalled_ = true;
+  EXPECT_FALSE(RunFor(3 * tuning_.link_timeout));
+  // The first reply that arrives is to a ping as old as that of server 0.
+  wire::Envelope reply;
+  reply.mutable_ping_reply();
+  failures_.ConsumeMessage(NodeId(8), reply);
+  EXPECT_FALSE(RunFor(tuning_.link_timeout));
+  is_network_stalled_ = false;
+  silent_servers_ = {0};
+  failures_.ConsumeMessage(NodeId(8), {});
+  EXPECT_EQ(ListFailedServersWithin(2 * tuning_.pause_timeout).count(0), 1);
+}
+
+class LargeClusterStallDetectorTest : public StallDetectorTest {
+ protected:
+  LargeClusterStallDetectorTest() : StallDetectorTest(40, 24) {
+    plan_.timeout_scale = kLargeClusterTimeoutScale;
+  }
+
+  void SilenceEveryThirdServer() {
+    for (uint32_t server = 0; server < base_.topology().server_count(); server += 3) {
+      silent_servers_.insert(server);
+      if (server < 400) failures_.Await(NodeId(server), 0ms);
+    }
+  }
+};
+
+TEST_F(LargeClusterStallDetectorTest, FewStalledHostsCauseFewMessages) {
+  silent_servers_ = {1, 2, 3, 4, 5, 6};
+  for (const uint32_t server : silent_servers_) reports_.push_back({0, server, Report::SILENT});
+  EXPECT_FALSE(RunFor(2 * tuning_.pause_timeout));
+  EXPECT_LT(message_count_, 40);
+}
+
+TEST_F(LargeClusterStallDetectorTest, ManyStalledLinksOfTheCoordinatorRemoveNoServer) {
+  SilenceEveryThirdServer();
+  EXPECT_FALSE(RunFor(700ms));  // Two TCP retransmission timeouts in a row.
+}
+
+TEST_F(LargeClusterStallDetectorTest, LostZoneIsRemovedOnceOtherObserversConfirmSomeOfIt) {
+  SilenceEveryThirdServer();
+  do_observers_confirm_ = true;
+  const TimePoint deadline = base_.GetTime() + 1s;
+  EXPECT_EQ(RunFor(kLargeClusterTimeoutScale * tuning_.pause_timeout + 20ms)
+                .value()
+                .failed_servers.size(),
+            134);
+  for (std::set<uint32_t> remaining = silent_servers_; !remaining.empty();) {
+    for (const uint32_t server : ListFailedServersWithin(deadline - base_.GetTime())) {
+      ASSERT_EQ(remaining.erase(server), 1);
+      plan_.view.Erase(NodeId(server));
+    }
+  }
 }
 
 }  // namespace

@@ -1,0 +1,49 @@
+# The controllers' messages in a large cluster
+
+## Problem
+
+On 400 machines the coordinator sent 8,400 packets a second at any load, through a tunnel that carries about 15,000. A run on 1,000 was due.
+
+## Counts
+
+`simulate_load --partitions 22 13 5 --replicas 21 24 32 --gateways 30 --controllers 5 --row-scale 16 --noise noisy --warmup-seconds 3 --seconds 5` has 934 servers at 1x, and reads the status once a second.
+Each column is **one simulated run**. Nearly every message has a reply, and TCP adds acknowledgements.
+
+| Messages a second | Before | With the first two changes | With all |
+|---|---|---|---|
+| The coordinator sends | 5,340 | 4,410 | 4,180 |
+| Process probes | 1,970 | 1,100 | 810 |
+| Pings | 125 | 44 | 95 |
+| Desired states | 1,150 | 1,160 | 1,150 |
+| Version replies; segments stored; the steps' own requests | 840; 330; 480 | Not affected | |
+| Pings that a follower answers | 530 | 370 | 130 |
+
+We expected the statuses to grow with the cluster. They do not, since their interval does. What grew were **bursts**: a probe of every node for each status query or scrape, a ping of every server
+whenever two were unresponsive, and a hint to every server from a new coordinator. At 1,000 servers each fills the tunnel for 70 ms, and again with its replies, while heartbeats time out after 150 ms.
+
+## Changes
+
+All apply from 128 servers on.
+
+1. **A status query probes one member of each group,** which probes the others and returns their answers. Those that have not answered after 100 ms are probed again, through another member or directly.
+2. **All servers are pinged only for a [confirmed mass failure](bug-slow-coordinator-removes-servers.md).**
+3. **Awaited servers are probed half as often,** and at most every 40 ms, since one is late only after 120 ms.
+4. **One status in eight is followed by pings to the other controllers,** which never answer a status.
+5. **A new coordinator sends its hint only to the gateways.**
+6. **A link scan checks only the links that a node keeps open.** A new path can take seconds to open, and would count as broken, so that both of its ends scan 16 more. That cascade was never observed.
+
+| Not built | Reason |
+|---|---|
+| Pacing the status probes | They must end within the gateway's second, so constant polling would still send 3,000 a second. |
+| Statuses through a member of each group | It would save about 1,000 messages each way, but a status also shows that the link to each controller works. |
+| A longer timeout for the coordinator | A paused one would leave a longer commit gap. |
+
+## A slow coordinator
+
+`--noise slow-coordinator` adds a stall of 80 ms every 1.5 s, after which a third of the servers' links to the coordinator stall for 300 or 700 ms. That is a guess at the real host, which had 1,300 retransmissions in 25 s.
+
+| One run each, of 8 s | Before | With the first two changes | With all |
+|---|---|---|---|
+| Servers removed; takeovers | 438; 1 | 0; 0 | 0; 0 |
+| Attempts discarded | 50% | 0 | 0 |
+| Acknowledgement p50; p99, s | 2.1; 3.7 | 0.8; 1.3 | 0.6; 1.2 |
