@@ -1,4 +1,4 @@
-"""HTTP clients that `neurocut bench` does not offer: any request body, on any schedule."""
+"""Clients that `neurocut bench` does not offer: any request body, on any schedule."""
 
 import collections
 import dataclasses
@@ -20,13 +20,27 @@ class Exchange:
     latency_seconds: float = float("inf")
     status: int = 0
 
+    def record_response(self, now: float, status: int) -> None:
+        self.latency_seconds, self.status = now - self.send_seconds, status
 
-@dataclasses.dataclass
+
 class Connection:
-    stream: socket.socket
-    output: bytearray = dataclasses.field(default_factory=bytearray)
-    input_tail: bytes = b""
-    exchanges: collections.deque[Exchange] = dataclasses.field(default_factory=collections.deque)
+    """Pipelines HTTP/1.1 requests."""
+
+    def __init__(self, port: int) -> None:
+        self.stream = socket.create_connection(("127.0.0.1", port))
+        self.stream.setblocking(False)
+        self.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.output = bytearray()
+        self.input_tail = b""
+        self.exchanges: collections.deque[Exchange] = collections.deque()
+
+    def is_idle(self) -> bool:
+        return not self.exchanges
+
+    def enqueue_request(self, request: bytes, exchange: Exchange) -> None:
+        self.exchanges.append(exchange)
+        self.output += request
 
     def write_output(self) -> None:
         try:
@@ -34,11 +48,15 @@ class Connection:
         except BlockingIOError:
             return
 
+    def read_input(self) -> bytes:
+        if data := self.stream.recv(1 << 18):
+            return self.input_tail + data
+        raise ConnectionError("the gateway closed a connection")
+
     def read_responses(self, now: float) -> None:
-        data = self.input_tail + self.stream.recv(1 << 18)
+        data = self.read_input()
         for status in STATUS_PATTERN.findall(data):
-            exchange = self.exchanges.popleft()
-            exchange.latency_seconds, exchange.status = now - exchange.send_seconds, int(status)
+            self.exchanges.popleft().record_response(now, int(status))
         self.input_tail = data[1 - STATUS_PATTERN_BYTES :]
 
 
@@ -47,44 +65,93 @@ def format_request(path: str, body: str, method: str = "POST") -> bytes:
     return (header + body).encode()
 
 
+def draw_due_times(rate: float, begin_seconds: float, end_seconds: float) -> list[float]:
+    """Returns a Poisson schedule with `rate` requests a second."""
+    generator, due_times = random.Random(), []
+    due_seconds = begin_seconds
+    while due_seconds < end_seconds:
+        due_times.append(due_seconds)
+        due_seconds += generator.expovariate(rate)
+    return due_times
+
+
+class ConnectionPool:
+    def __init__(self, port: int, connection_type: type[Connection], connection_count: int) -> None:
+        self.port, self.connection_type = port, connection_type
+        self.selector = selectors.DefaultSelector()
+        self.connections: list[Connection] = []
+        self.unwritten: set[Connection] = set()
+        self.exchanges: list[Exchange] = []
+        self.idle = [self.open_connection() for _ in range(connection_count)]
+
+    def open_connection(self) -> Connection:
+        connection = self.connection_type(self.port)
+        self.selector.register(connection.stream, selectors.EVENT_READ, connection)
+        self.connections.append(connection)
+        return connection
+
+    def enqueue_request(self, connection: Connection, request: bytes, due_seconds: float) -> None:
+        self.exchanges.append(Exchange(due_seconds))
+        connection.enqueue_request(request, self.exchanges[-1])
+        self.unwritten.add(connection)
+
+    def transfer_data(self, start_time: float) -> list[Connection]:
+        """Writes, waits for a millisecond, and returns the connections that it then has read."""
+        for connection in self.unwritten:
+            connection.write_output()
+        time.sleep(0.001)
+        ready = [key.data for key, _ in self.selector.select(0)]
+        for connection in ready:
+            connection.read_responses(time.monotonic() - start_time)
+        self.unwritten = {item for item in (*self.unwritten, *ready) if item.output}
+        return ready
+
+    def drain_connections(self, start_time: float) -> list[Exchange]:
+        """Awaits the responses, and closes the connections."""
+        deadline = time.monotonic() + DRAIN_SECONDS
+        while time.monotonic() < deadline and not all(item.is_idle() for item in self.connections):
+            self.transfer_data(start_time)
+        for connection in self.connections:
+            connection.stream.close()
+        return self.exchanges
+
+    def run_open_loop(
+        self,
+        requests: Iterator[bytes],
+        due_times: list[float],
+        start_time: float,
+        *,
+        is_pipelined: bool = True,
+    ) -> list[Exchange]:
+        """Without `is_pipelined`, a request that finds no idle connection opens one."""
+        for index, due_seconds in enumerate(due_times):
+            while due_seconds > time.monotonic() - start_time:
+                ready = self.transfer_data(start_time)
+                if not is_pipelined:
+                    self.idle += filter(Connection.is_idle, ready)
+            if is_pipelined:
+                connection = self.connections[index % len(self.connections)]
+            else:
+                connection = self.idle.pop() if self.idle else self.open_connection()
+            self.enqueue_request(connection, next(requests), due_seconds)
+        return self.drain_connections(start_time)
+
+    def run_closed_loop(self, requests: Iterator[bytes], seconds: float) -> list[Exchange]:
+        """Each connection sends its next request as soon as the last one is answered."""
+        start_time, ready = time.monotonic(), self.connections
+        while (now := time.monotonic() - start_time) < seconds:
+            for connection in ready:
+                if connection.is_idle():
+                    self.enqueue_request(connection, next(requests), now)
+            ready = self.transfer_data(start_time)
+        return self.drain_connections(start_time)
+
+
 def run_stream(
     port: int, requests: Iterator[bytes], rate: float | None, connection_count: int, seconds: float
 ) -> list[Exchange]:
-    """Pipelines `rate` requests a second on a Poisson schedule.
-
-    Without a rate, each connection sends its next request as soon as the last one is answered.
-    """
-    connections = [
-        Connection(socket.create_connection(("127.0.0.1", port))) for _ in range(connection_count)
-    ]
-    selector = selectors.DefaultSelector()
-    for connection in connections:
-        connection.stream.setblocking(False)
-        connection.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        selector.register(connection.stream, selectors.EVENT_READ, connection)
-    exchanges = []
-
-    def enqueue_request(connection: Connection, due_seconds: float) -> None:
-        exchanges.append(Exchange(due_seconds))
-        connection.exchanges.append(exchanges[-1])
-        connection.output += next(requests)
-
-    generator = random.Random()
-    start_time, due_seconds = time.monotonic(), 0.0
-    while (now := time.monotonic() - start_time) < seconds + DRAIN_SECONDS:
-        while rate and due_seconds < min(now, seconds):
-            enqueue_request(connections[len(exchanges) % connection_count], due_seconds)
-            due_seconds += generator.expovariate(rate)
-        for connection in connections:
-            if not rate and now < seconds and not connection.exchanges:
-                enqueue_request(connection, now)
-            if connection.output:
-                connection.write_output()
-        if now >= seconds and not any(connection.exchanges for connection in connections):
-            break
-        time.sleep(0.001)
-        for key, _ in selector.select(0):
-            key.data.read_responses(time.monotonic() - start_time)
-    for connection in connections:
-        connection.stream.close()
-    return exchanges
+    """Pipelines `rate` requests a second on a Poisson schedule, or else runs a closed loop."""
+    pool = ConnectionPool(port, Connection, connection_count)
+    if not rate:
+        return pool.run_closed_loop(requests, seconds)
+    return pool.run_open_loop(requests, draw_due_times(rate, 0, seconds), time.monotonic())

@@ -17,6 +17,8 @@ constexpr double kLateLatencyShare = 0.8;
 constexpr double kQueueToBaseRatio = 0.2;
 // An answer has waited in a queue from this share of the allowed latency.
 constexpr double kMinQueueDelayShare = 0.1;
+// A queue is shared unless one connection has this share of it.
+constexpr double kMaxSharedQueueShare = 0.8;
 // The weight of one update in the base latency, and in the sums that show the queue.
 constexpr double kBaseLatencyWeight = 0.1;
 constexpr double kSampleWeight = 0.25;
@@ -25,7 +27,7 @@ constexpr double kSampleWeight = 0.25;
 
 // The throughput of bulk scoring varies too much for its peak to show a failover.
 AdmissionController::AdmissionController(const runtime::Tuning& tuning, bool is_live)
-    : tuning_(tuning), detector_(/*awaits_failover=*/is_live) {}
+    : tuning_(tuning), is_live_(is_live), detector_(/*awaits_failover=*/is_live) {}
 
 double AdmissionController::GetAllowedLatency(double share, Duration timeout) const {
   return std::max(share * ToSeconds(std::min(timeout, tuning_.scoring.score_latency_target)),
@@ -36,7 +38,11 @@ double AdmissionController::GetLimit(Duration timeout) const {
   if (!is_overloaded()) return kMaxLimit;
   // Without a queue, the drain rate shows only the admitted load.
   const double rate = has_queue_ ? drain_rate_ : std::max(drain_rate_, detector_.GetCarriedRate());
-  const double limit = rate * GetAllowedLatency(tuning_.scoring.overload_latency_share, timeout);
+  double limit = rate * GetAllowedLatency(tuning_.scoring.overload_latency_share, timeout);
+  // Only the last requests of a burst wait for all that is in flight, and then the queue drains.
+  if (is_in_burst_) {
+    limit = std::max(limit, detector_.throughput() * GetAllowedLatency(kLateLatencyShare, timeout));
+  }
   // The work in flight varies by its square root. That term also evens out the gateways' shares.
   return std::max(limit + std::sqrt(limit), kMinQueueSize);
 }
@@ -65,18 +71,44 @@ TimePoint AdmissionController::GetRefusalTime(const Ticket& ticket) const {
   return ticket.admission_time + std::chrono::round<Duration>(seconds * 1s);
 }
 
-double AdmissionController::GetTimelySize(bool is_dominant) const {
-  const bool is_halved = is_dominant || is_overloaded();
-  const double rate = is_halved ? drain_rate_ : std::max(drain_rate_, detector_.peak_throughput());
+double AdmissionController::GetTimelySize(Priority priority) const {
+  const bool is_halved = priority != Priority::kNormal || is_overloaded();
+  const double rate =
+      is_overloaded() ? drain_rate_ : std::max(drain_rate_, detector_.peak_throughput());
   return rate * GetAllowedLatency(kLateLatencyShare / (is_halved ? 2 : 1), Duration::max());
+}
+
+AdmissionController::Priority AdmissionController::ChoosePriority(double connection_size,
+                                                                  double window) const {
+  if (size_ <= GetTimelySize(Priority::kDominant)) return Priority::kNormal;
+  const double excess_size = connection_size - tuning_.scoring.max_scoring_pass_size;
+  const auto other_count = static_cast<double>(connections_.size() - 1);
+  if (excess_size * other_count > 2 * (size_ - connection_size) && other_count != 0) {
+    return Priority::kDominant;
+  }
+  if (size_ <= window || connection_size <= tuning_.scoring.max_live_request_size) {
+    return Priority::kNormal;
+  }
+  return other_count == 0 ? Priority::kDominant : Priority::kBacklogged;
+}
+
+bool AdmissionController::IsQueueShared() const {
+  double max_size = 0;
+  for (const auto& [id, connection] : connections_) max_size = std::max(max_size, connection.size);
+  return max_size < kMaxSharedQueueShare * size_;
 }
 
 std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint now,
                                                                       uint64_t connection_id,
-                                                                      double size,
-                                                                      Duration timeout) {
+                                                                      double size, Duration timeout,
+                                                                      double window) {
   if (update_time_ == kDistantPast) update_time_ = now;
-  detector_.ObserveArrival(now, /*is_idle=*/request_count_ == 0);
+  detector_.ObserveArrival(now, size, /*is_idle=*/request_count_ == 0);
+  if (request_count_ == 0) {
+    interval_.idle_duration += now - std::max(std::exchange(idle_time_, now), update_time_);
+  }
+  interval_.has_drained |= size_ < kMinQueueSize;
+  is_in_burst_ = now < detector_.gap_end_time() + tuning_.scoring.score_latency_target / 5;
   Ticket ticket{connection_id, size, timeout, now, served_size_};
   ++interval_.offered_count;
   interval_.offered_size += size;
@@ -88,10 +120,7 @@ std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint 
   size_ += size;
   connection.virtual_finish_time = std::max(connection.virtual_finish_time, virtual_time_) + size;
   ticket.virtual_finish_time = connection.virtual_finish_time;
-  const auto other_count = static_cast<double>(connections_.size() - 1);
-  ticket.is_dominant = size_ > GetTimelySize(/*is_dominant=*/true) &&
-                       (connection.size - tuning_.scoring.max_scoring_pass_size) * other_count >
-                           2 * (size_ - connection.size);
+  ticket.priority = ChoosePriority(connection.size, window);
   return ticket;
 }
 
@@ -104,7 +133,10 @@ void AdmissionController::Release(TimePoint now, const Ticket& ticket, Outcome o
   size_ -= ticket.size;
   if (--connection->second.request_count == 0) connections_.erase(connection);
   // Rounding errors must not accumulate.
-  if (--request_count_ == 0) size_ = virtual_time_ = 0;
+  if (--request_count_ == 0) {
+    size_ = virtual_time_ = 0;
+    idle_time_ = now;
+  }
   if (outcome != Outcome::kDropped) AddSample(now, ticket, outcome, delays);
 }
 
@@ -130,6 +162,7 @@ void AdmissionController::AddSample(TimePoint now, const Ticket& ticket, Outcome
   if (queue_delay > kMinQueueDelayShare * GetAllowedLatency(kLateLatencyShare, ticket.timeout)) {
     ++samples_.queued_count;
   }
+  if (queue_delay > ToSeconds(tuning_.scoring.score_latency_target)) ++samples_.late_count;
 }
 
 // While nothing is answered, the cluster is stalled or idle, and the interval goes on.
@@ -148,17 +181,21 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
     if (base_latency_ == 0) base_latency_ = sample;
     base_latency_ *= std::pow(sample / base_latency_, kBaseLatencyWeight);
   }
-  for (const auto sum : {&Samples::count, &Samples::queued_count, &Samples::latency_sum,
-                         &Samples::drained_size_sum}) {
+  for (const auto sum : {&Samples::count, &Samples::queued_count, &Samples::late_count,
+                         &Samples::latency_sum, &Samples::drained_size_sum}) {
     recent_samples_.*sum += kSampleWeight * (samples.*sum - recent_samples_.*sum);
   }
   drain_rate_ = recent_samples_.drained_size_sum / recent_samples_.latency_sum;
+  if (request_count_ == 0) interval_.idle_duration += now - std::max(idle_time_, update_time_);
   interval_.duration = now - std::exchange(update_time_, now);
   interval_.drain_rate = drain_rate_;
   interval_.max_excess_seconds = GetAllowedLatency(kLateLatencyShare, Duration::max());
   interval_.queue_share = (recent_samples_.latency_sum / recent_samples_.count - base_latency_) /
                           (interval_.max_excess_seconds - base_latency_);
   interval_.has_queue = has_queue_ = recent_samples_.queued_count > recent_samples_.count / 2;
+  // Bulk requests delay no live ones by waiting.
+  interval_.has_late_queue = is_live_ && recent_samples_.late_count > recent_samples_.count / 2;
+  interval_.is_queue_shared = has_queue_ && IsQueueShared();
   const bool was_overloaded = is_overloaded();
   if (was_overloaded && link_queue_.is_saturated() &&
       drain_rate_ < detector_.peak_throughput() / 2) {

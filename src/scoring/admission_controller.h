@@ -20,6 +20,12 @@ namespace neurocut::scoring {
 // the base latency and a short queue. A connection that holds little of that work is not refused.
 class AdmissionController {
  public:
+  // Requests start in this order. It follows from what their connection has in a long queue.
+  enum class Priority {
+    kNormal,
+    kBacklogged,  // More than the largest live request.
+    kDominant,    // Over twice as much as the other connections' mean.
+  };
   struct Ticket {
     bool is_probe() const { return connection_id == runtime::kProbeConnectionId; }
 
@@ -30,8 +36,7 @@ class AdmissionController {
     double served_size = 0;  // In all, until `admission_time`.
     // Serving requests in this order gives all connections the same rate.
     double virtual_finish_time = 0;
-    // There is a queue, and this connection has over twice as much in it as the others' mean.
-    bool is_dominant = false;
+    Priority priority = Priority::kNormal;
   };
   enum class Outcome {
     kServed,
@@ -51,8 +56,9 @@ class AdmissionController {
   // The latency of a request that finds no queue.
   Duration GetBaseLatency() const { return std::chrono::round<Duration>(base_latency_ * 1s); }
 
-  // Each ticket must be passed to Release.
-  std::optional<Ticket> Admit(TimePoint now, uint64_t connection_id, double size, Duration timeout);
+  // Each ticket must be passed to Release. Work beyond `window` waits in the gateway.
+  std::optional<Ticket> Admit(TimePoint now, uint64_t connection_id, double size, Duration timeout,
+                              double window = 0);
   void Release(TimePoint now, const Ticket& ticket, Outcome outcome, const Delays& delays);
   // Updates the estimates, if that is due. Returns true when an overload starts; the caller should
   // then refuse the unstarted requests for which IsExcess holds.
@@ -63,9 +69,9 @@ class AdmissionController {
   TimePoint GetRefusalTime(const Ticket& ticket) const;
   // On the size in flight, for a request with `timeout`.
   double GetLimit(Duration timeout = Duration::max()) const;
-  // The size that the cluster can score within the latency target, or within half of it for a
-  // dominant connection or in an overload.
-  double GetTimelySize(bool is_dominant) const;
+  // The size that the cluster can score within the latency target, or within half of it below
+  // the normal priority or in an overload.
+  double GetTimelySize(Priority priority) const;
 
  private:
   struct Connection {
@@ -77,6 +83,7 @@ class AdmissionController {
   struct Samples {
     double count = 0;
     double queued_count = 0;
+    double late_count = 0;  // The queue delay alone exceeded the latency target.
     double latency_sum = 0;
     double drained_size_sum = 0;  // Each adds the size that was served during its latency.
     double served_count = 0;
@@ -88,14 +95,19 @@ class AdmissionController {
   double GetAllowedLatency(double share, Duration timeout) const;
   double GetMeanConnectionSize() const { return size_ / static_cast<double>(connections_.size()); }
   bool IsOverLimit(const Ticket& ticket) const;
+  Priority ChoosePriority(double connection_size, double window) const;
+  bool IsQueueShared() const;
   void AddSample(TimePoint now, const Ticket& ticket, Outcome outcome, const Delays& delays);
 
   const runtime::Tuning& tuning_;
+  bool is_live_;
   // The requests in flight.
   double request_count_ = 0;
   double size_ = 0;
   absl::flat_hash_map<uint64_t, Connection> connections_;
   double virtual_time_ = 0;
+  TimePoint idle_time_ = kDistantPast;  // Since when there has been none.
+  bool is_in_burst_ = false;            // The last request came soon after a long gap.
 
   OverloadDetector detector_;
   LinkQueueMeter link_queue_{tuning_.scoring.score_latency_target / 2};

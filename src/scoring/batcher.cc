@@ -7,6 +7,7 @@ namespace neurocut::scoring {
 namespace {
 
 constexpr int64_t kUsualBatchCount = 2;  // In flight.
+constexpr uint32_t kWindowPassCount = kUsualBatchCount + 1;
 // Doubled input values can activate tens of times as many neurons.
 constexpr float kCostlyMagnitudeRatio = 2;
 // A row is wide only from this multiple of the usual length, since some models have no cheap rows.
@@ -27,9 +28,10 @@ size_t GetMeanRowBytes(const runtime::ScoreRequest& request) {
 
 }  // namespace
 
-// In an overload, the allowed work forms several passes, which keep several servers busy.
+// In an overload, the allowed work forms several passes, which keep several servers busy even
+// while one of their passes is in transit.
 double Batcher::ClassQueue::GetFullBatchSize() const {
-  return std::clamp(context.admission.GetLimit() / (kUsualBatchCount + 1), max_batch_size / 8,
+  return std::clamp(context.admission.GetLimit() / (2 * kWindowPassCount), max_batch_size / 8,
                     max_batch_size);
 }
 
@@ -104,11 +106,18 @@ void Batcher::AdmitRequest(PendingScore request, TimePoint now, bool is_in_burst
   const std::optional<AdmissionController::Ticket> ticket = queue.context.admission.Admit(
       now, content.connection_id,
       queue.context.estimator.EstimateUnroundedSize(content.row_count, content.rows.size()),
-      request.GetDeadline() - now);
+      request.GetDeadline() - now, static_cast<double>(GetWindow(queue, Priority::kBacklogged)));
   if (!ticket) return request.on_reply(MakeOverloadError());
   request.ticket = *ticket;
+  if (&queue == &live_ && !ticket->is_probe()) {
+    if (last_connection_id_.value_or(content.connection_id) != content.connection_id) {
+      shared_until_ = now + UsualValue::kConnectionLifetime;
+    }
+    last_connection_id_ = content.connection_id;
+  }
   if (is_in_burst || (&queue == &bulk_ && IsCostly(content))) TrackCostlyRequest(request);
   queue.waiting_size += ticket->size;
+  queue.waiting_priority = std::min(queue.waiting_priority, ticket->priority);
   queue.waiting.push_back(std::move(request));
 }
 
@@ -153,7 +162,7 @@ TimePoint Batcher::Advance() {
   const TimePoint now = environment_.GetTime();
   TimePoint next_time = AdvanceDeferredRequests(now);
   AdvanceQueue(live_, now);
-  StartLivePasses();
+  StartLivePasses(now);
   AdvanceQueue(bulk_, now);
   // One pass in each iteration of the event loop, so that live requests come between them.
   if (StartBulkPass(now)) next_time = now;
@@ -211,8 +220,11 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
            std::clamp(queue.cut_time - queue.batches.front().first_ticket().admission_time,
                       tuning_.scoring.min_pass_interval, tuning_.pause_timeout);
   }
-  // Passes that pile up would only make each other slower.
-  const int64_t excess_count = std::ssize(queue.batches) - kUsualBatchCount;
+  // Passes that pile up would only make each other slower. A batch that is overtaken adds none.
+  const auto is_ahead = [&](const MicroBatch& batch) {
+    return &queue != &live_ || batch.first_ticket().priority <= queue.waiting_priority;
+  };
+  const int64_t excess_count = std::ranges::count_if(queue.batches, is_ahead) - kUsualBatchCount;
   const Duration full_interval =
       std::max(interval, tuning_.scoring.min_pass_interval) * std::max<int64_t>(1, excess_count);
   if (excess_count <= 0 || &queue != &live_) return get_cut_time(full_interval);
@@ -230,20 +242,22 @@ void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
   const double full_size = queue.GetFullBatchSize();
   const double mean_size = queue.waiting_size / std::ceil(queue.waiting_size / full_size);
   // Connections take turns in the bulk class, where one request can be seconds of work. Live
-  // requests overtake only those of a dominant connection.
-  const auto get_order = [&](const AdmissionController::Ticket& ticket) {
-    return &queue == &bulk_ ? ticket.virtual_finish_time : static_cast<double>(ticket.is_dominant);
+  // requests overtake only those of a lower priority.
+  const auto get_priority = [&](const PendingScore& request) {
+    return &queue == &bulk_ ? Priority::kNormal : request.ticket.priority;
   };
-  const auto first_dominant =
-      std::ranges::stable_partition(queue.waiting, [&](const PendingScore& request) {
-        return &queue == &bulk_ || !request.ticket.is_dominant;
-      }).begin();
+  const auto get_order = [&](const AdmissionController::Ticket& ticket) {
+    return &queue == &bulk_ ? ticket.virtual_finish_time : static_cast<double>(ticket.priority);
+  };
+  if (!std::ranges::is_sorted(queue.waiting, {}, get_priority)) {
+    std::ranges::stable_sort(queue.waiting, {}, get_priority);
+  }
   for (auto begin = queue.waiting.begin(), end = begin; begin != queue.waiting.end(); begin = end) {
     double size = 0;
     do {
       size += end++->ticket.size;
-    } while (end != queue.waiting.end() && end != first_dominant && size < mean_size &&
-             size + end->ticket.size <= full_size);
+    } while (end != queue.waiting.end() && get_priority(*end) == get_priority(*begin) &&
+             size < mean_size && size + end->ticket.size <= full_size);
     auto position = queue.batches.end();
     while (position != queue.batches.begin() &&
            get_order(std::prev(position)->first_ticket()) > get_order(begin->ticket)) {
@@ -255,24 +269,31 @@ void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
   }
   queue.waiting.clear();
   queue.waiting_size = 0;
+  queue.waiting_priority = Priority::kDominant;
 }
 
-// At the start of an overload, the excess thus waits where it can still be refused.
-uint64_t Batcher::GetWindow(const ClassQueue& queue, bool is_dominant) const {
-  return static_cast<uint64_t>(std::min<double>(
-      std::max<double>(
-          queue.context.admission.GetTimelySize(is_dominant),
-          (kUsualBatchCount + 1.0) *
-              (&queue == &live_ ? max_live_pass_size_ : tuning_.scoring.max_scoring_pass_size)),
-      tuning_.scoring.max_running_scoring_size));
+// At the start of an overload, the excess thus waits where it can still be refused. Servers know no
+// priority, so a low one gets only as much work in flight as leaves later requests on time.
+uint64_t Batcher::GetWindow(const ClassQueue& queue, Priority priority) const {
+  const double pass_size =
+      &queue == &live_ ? max_live_pass_size_ : tuning_.scoring.max_scoring_pass_size;
+  const double min_window =
+      priority == Priority::kNormal ? kWindowPassCount * pass_size : pass_size;
+  return static_cast<uint64_t>(
+      std::min<double>(std::max(queue.context.admission.GetTimelySize(priority), min_window),
+                       tuning_.scoring.max_running_scoring_size));
 }
 
-void Batcher::StartLivePasses() {
+void Batcher::StartLivePasses(TimePoint now) {
+  const bool is_shared = now < shared_until_;
   for (MicroBatch& batch : live_.batches) {
-    const uint64_t window = GetWindow(live_, batch.first_ticket().is_dominant);
+    const uint64_t window =
+        GetWindow(live_, is_shared ? batch.first_ticket().priority : Priority::kNormal);
+    const uint64_t max_size =
+        std::clamp<uint64_t>(window / kWindowPassCount, 1, max_live_pass_size_);
     do {
       if (live_.context.running_size >= window) return;
-    } while (batch.StartPass(max_live_pass_size_));
+    } while (batch.StartPass(max_size));
   }
 }
 

@@ -40,6 +40,8 @@ class Batcher {
   TimePoint Advance();
 
  private:
+  using Priority = AdmissionController::Priority;
+
   struct ClassQueue {
     double GetFullBatchSize() const;
 
@@ -47,6 +49,7 @@ class Batcher {
     const double max_batch_size;
     std::vector<PendingScore> waiting;  // For the next cut.
     double waiting_size = 0;
+    Priority waiting_priority = Priority::kDominant;  // The highest.
     TimePoint cut_time = kDistantPast;
     std::list<MicroBatch> batches;  // In the order in which their passes start.
   };
@@ -63,8 +66,8 @@ class Batcher {
   // Returns whether it has started one.
   bool StartBulkPass(TimePoint now);
   // The limit on the size of the passes in flight.
-  uint64_t GetWindow(const ClassQueue& queue, bool is_dominant = false) const;
-  void StartLivePasses();
+  uint64_t GetWindow(const ClassQueue& queue, Priority priority = Priority::kNormal) const;
+  void StartLivePasses(TimePoint now);
   TimePoint GetNextCutTime(const ClassQueue& queue) const;
   void CutMicroBatches(ClassQueue& queue, TimePoint now);
   void RemoveFinishedBatches(ClassQueue& queue, TimePoint now);
@@ -79,6 +82,8 @@ class Batcher {
   ClassQueue bulk_;
   double bulk_window_ = tuning_.scoring.max_live_request_size;  // While there is live traffic.
   TimePoint backoff_time_ = kDistantPast;
+  std::optional<uint64_t> last_connection_id_;  // Of a live request.
+  TimePoint shared_until_ = kDistantPast;  // Until then, more than one connection counts as active.
   UsualValue usual_input_magnitude_;
   UsualValue usual_row_bytes_;
   // By connection id: the `cancellation` of each costly request in flight, which names its

@@ -35,30 +35,58 @@ double OverloadDetector::GetMaxExcess(double rate) const {
   return std::max({rate * max_excess_seconds_, kBurstRequestCount * mean_size, kMinQueueSize});
 }
 
-void OverloadDetector::ObserveArrival(TimePoint now, bool is_idle) {
+double OverloadDetector::GetOwedSize(TimePoint now) const {
+  if (now >= stall_.catch_up_time) return 0;
+  const double rate = std::max(peak_throughput_, stall_.peak_throughput);
+  return std::clamp(rate * ToSeconds(now - stall_.start_time) - stall_.arrived_size, 0.0,
+                    rate * ToSeconds(stall_.gap_sum));
+}
+
+void OverloadDetector::ObserveArrival(TimePoint now, double size, bool is_idle) {
   const TimePoint last_time = std::exchange(arrival_time_, now);
+  bool is_new_load = now > last_time + runtime::kMaxVersionAge;
   // Only answers cause updates, so the state of an idle gateway still describes its last load.
   if (is_idle && now > last_time + kRateWindow) {
     episode_.reset();
-    if (std::exchange(is_overloaded_, false)) return;  // Its missing work would be an overload too.
+    // The work that an overload's clients owe would be an overload too.
+    is_new_load |= std::exchange(is_overloaded_, false);
   }
-  if (now > last_time + runtime::kMaxVersionAge) return;  // A new load, and no stall.
-  const double missing_size = peak_throughput_ * ToSeconds(now - last_time);
-  if (missing_size < GetMaxExcess(peak_throughput_ / 2)) {
-    // A longer gap shows no spare capacity, since stalled clients send its requests afterwards.
-    if (is_overloaded_) excess_size_ -= GetCarriedRate() * ToSeconds(now - last_time);
+  if (is_new_load) {
+    stall_ = {};
     return;
   }
-  owed_size_ = std::min((now < owed_until_ ? owed_size_ : 0) + missing_size,
-                        peak_throughput_ * ToSeconds(runtime::kMaxVersionAge));
-  owed_until_ = std::max(owed_until_, now + kCatchUpFactor * (now - last_time));
+  const double seconds = ToSeconds(now - last_time);
+  if (is_overloaded_) excess_size_ -= GetCarriedRate() * seconds;
+  if (peak_throughput_ * seconds >= GetMaxExcess(peak_throughput_ / 2)) AddGap(last_time, now);
+  stall_.arrived_size += size;
+}
+
+void OverloadDetector::AddGap(TimePoint start_time, TimePoint now) {
+  const Duration gap = now - start_time;
+  // Clients on a timer owe nothing for earlier gaps, because a burst has followed each of those.
+  const bool is_same_stall =
+      now < stall_.catch_up_time &&
+      now < stall_.start_time + kCatchUpFactor * runtime::kMaxVersionAge &&
+      stall_.arrived_size <
+          stall_.offered_rate * ToSeconds(start_time - stall_.start_time - gap / 2);
+  if (!is_same_stall) stall_ = {start_time, offered_rate_, peak_throughput_};
+  gap_end_time_ = now;
+  stall_.gap_sum = std::min<Duration>(stall_.gap_sum + gap, runtime::kMaxVersionAge);
+  stall_.catch_up_time = std::max(stall_.catch_up_time, now + kCatchUpFactor * gap);
+  if (episode_ && episode_->start_time > start_time) {
+    episode_->owed_size += peak_throughput_ * ToSeconds(episode_->start_time - start_time);
+  }
 }
 
 void OverloadDetector::Update(TimePoint now, const Interval& interval) {
   const double seconds = ToSeconds(interval.duration);
   max_excess_seconds_ = interval.max_excess_seconds;
   const double weight = GetWeight(interval.duration, kRateWindow);
-  throughput_ += weight * (interval.served_size / seconds - throughput_);
+  // In an overload, the cluster is idle only because a burst has been refused.
+  const Duration serving_duration =
+      interval.duration - (is_overloaded_ ? interval.idle_duration : 0s);
+  throughput_ += (interval.served_size - throughput_ * ToSeconds(serving_duration)) /
+                 ToSeconds(serving_duration + kRateWindow);
   offered_rate_ += weight * (interval.offered_size / seconds - offered_rate_);
   request_rate_ += weight * (interval.offered_count / seconds - request_rate_);
   if (!episode_ || interval.queue_share < 1) {
@@ -74,48 +102,62 @@ void OverloadDetector::Update(TimePoint now, const Interval& interval) {
     episode_.reset();
     // It follows a rising load sooner than the throughput does.
     peak_throughput_ = std::max(peak_throughput_, interval.drain_rate);
-  } else if (episode_) {
+  } else if (episode_ && !interval.has_drained) {
     UpdateEpisode(now, interval);
   } else {
-    StartEpisode(now, /*is_continued=*/false);
+    queue_start_time_ = now;
+    StartEpisode(now, Origin::kNew);
   }
 }
 
-void OverloadDetector::StartEpisode(TimePoint now, bool is_continued) {
-  episode_ = {.owed_size = now < owed_until_ ? owed_size_ : 0, .is_continued = is_continued};
+void OverloadDetector::StartEpisode(TimePoint now, Origin origin) {
+  episode_ = {.start_time = now, .origin = origin, .owed_size = GetOwedSize(now)};
 }
 
 void OverloadDetector::UpdateEpisode(TimePoint now, const Interval& interval) {
   Episode& episode = *episode_;
-  episode.duration += interval.duration;
   episode.offered_size += interval.offered_size;
   episode.served_size += interval.served_size;
   episode.max_gap = std::max(episode.max_gap, interval.gap);
-  const double seconds = ToSeconds(episode.duration);
+  episode.has_late_queue &= interval.has_late_queue && interval.is_queue_shared;
+  const Duration duration = now - episode.start_time;
+  const double seconds = ToSeconds(duration);
   const double served_rate = episode.served_size / seconds;
   // A recent overload has shown what the cluster carries reliably, and is likely to resume.
   const bool follows_overload = now < queue_time_ + 2 * kMaxFailoverDuration;
   double carried_rate = follows_overload ? overload_throughput_ : peak_throughput_;
   if (!awaits_failover_) carried_rate = 0;
   const double stalled_size = episode.offered_size * ToSeconds(episode.max_gap) / seconds;
-  const double excess_size = episode.offered_size - episode.owed_size -
-                             std::max(episode.served_size + stalled_size, carried_rate * seconds);
+  const double due_size = episode.offered_size - episode.owed_size;
+  const double growth = due_size - episode.served_size - stalled_size;
+  const double excess_size = std::min(growth, due_size - carried_rate * seconds);
   // An expected overload needs only to show that a long queue has grown at all, over some time.
-  const bool is_expected = interval.queue_share > 0.5 && episode.duration > kRateWindow / 2 &&
-                           (follows_overload || episode.is_continued);
-  if (excess_size > GetMaxExcess(is_expected ? 0 : std::max(served_rate, carried_rate))) {
+  const bool is_expected = interval.queue_share > 0.5 && duration > kRateWindow / 2 &&
+                           (follows_overload || episode.origin == Origin::kGrowingQueue);
+  const bool has_excess =
+      excess_size > GetMaxExcess(is_expected ? 0 : std::max(served_rate, carried_rate));
+  // Clients with a bounded number of requests in flight keep a queue from growing or shrinking.
+  const bool is_standing = episode.origin >= Origin::kLastingQueue && episode.has_late_queue &&
+                           duration > kMaxQueueGap && growth > -GetMaxExcess(served_rate);
+  // The burst of one connection takes a while to arrive, and delays no other connection.
+  const bool may_be_burst =
+      !interval.is_queue_shared && ToSeconds(now - queue_start_time_) < max_excess_seconds_;
+  if (may_be_burst && (has_excess || episode.origin == Origin::kBurst)) {
+    StartEpisode(now, Origin::kBurst);
+  } else if (has_excess || is_standing) {
     is_overloaded_ = true;
     queue_time_ = now;
     peak_throughput_ = throughput_ = overload_throughput_ = served_rate;
-    excess_size_ = excess_size;
+    excess_size_ = GetMaxExcess(served_rate);
     episode_.reset();
   } else if (interval.queue_share < 1 &&
              episode.offered_size < std::max(episode.served_size, carried_rate * seconds)) {
     // The spare capacity of a passing load must not hide a later excess.
-    StartEpisode(now, /*is_continued=*/false);
-  } else if (episode.duration > kMaxFailoverDuration) {
+    StartEpisode(now, Origin::kNew);
+  } else if (duration > kMaxFailoverDuration) {
     peak_throughput_ = served_rate;
-    StartEpisode(now, /*is_continued=*/true);
+    const bool has_grown = episode.offered_size - episode.served_size > GetMaxExcess(served_rate);
+    StartEpisode(now, has_grown ? Origin::kGrowingQueue : Origin::kLastingQueue);
   }
 }
 
@@ -127,7 +169,11 @@ void OverloadDetector::UpdateOverload(TimePoint now, const Interval& interval) {
   }
   excess_size_ += interval.offered_size;
   excess_size_ = std::min(excess_size_, GetMaxExcess(peak_throughput_));
-  is_overloaded_ = excess_size_ > 0 && now < queue_time_ + kMaxQueueGap;
+  // A long gap shows no spare capacity until the requests of stalled clients have followed it.
+  const Duration gap_sum = now < stall_.catch_up_time ? std::min(stall_.gap_sum, kRateWindow) : 0s;
+  is_overloaded_ =
+      excess_size_ + GetCarriedRate() * ToSeconds(gap_sum) > 0 && now < queue_time_ + kMaxQueueGap;
+  if (!is_overloaded_) stall_ = {};
 }
 
 }  // namespace neurocut::scoring

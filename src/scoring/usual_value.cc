@@ -9,8 +9,6 @@ namespace {
 
 constexpr float kMedianStepFactor = 1.01F;
 constexpr Duration kUpdateInterval = 100ms;
-// A connection counts for this long after its last request.
-constexpr Duration kConnectionLifetime = 60s;
 // A connection counts from this many requests on, so that a few manual ones change nothing.
 constexpr uint64_t kMinSampleCount = 16;
 

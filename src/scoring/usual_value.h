@@ -12,6 +12,9 @@ namespace neurocut::scoring {
 // stays at or below the median of the recent connections, however many requests one of them sends.
 class UsualValue {
  public:
+  // A connection counts for this long after its last request.
+  static constexpr Duration kConnectionLifetime = 60s;
+
   float value() const { return value_; }
 
   void AddSample(TimePoint now, uint64_t connection_id, float sample);

@@ -1,6 +1,5 @@
 """Valid traffic that delays or fails other requests."""
 
-import asyncio
 import contextlib
 import itertools
 import json
@@ -10,14 +9,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness.workload import BENCH_MODEL
 from known_issue import WIDE_MODEL, check_promise, known_issue, make_wide_batch
-from pipelining import encode_request, open_connection, read_status_code
 
 pytestmark = known_issue
-
-# The rows are costly enough that the server, and not the gateway or the client, limits the rate.
-COSTLY_MODEL = BENCH_MODEL.replace("5_000", "100_000") + "fan_out = 600\n"
 
 
 def make_rows(field_count, row_count):
@@ -26,39 +20,6 @@ def make_rows(field_count, row_count):
         {f"f{index:02}": generator.randrange(1000) for index in range(field_count)}
         for _ in range(row_count)
     ]
-
-
-def encode_scores(request_count):
-    rows = make_rows(48, request_count)
-    return [encode_request("/v1/score", {"transactions": [row]}) for row in rows]
-
-
-@pytest.mark.usefixtures("three_cores")
-def test_pipelined_burst_does_not_delay_another_connection(start_cluster):
-    gateway = start_cluster(COSTLY_MODEL).get_gateway()
-    requests = encode_scores(2000)
-
-    async def send_score_during_burst():
-        """Returns whether the other connection's score is served within 0.1 s."""
-        async with open_connection(gateway) as burst, open_connection(gateway) as other:
-            burst[1].write(b"".join(requests))
-            for _ in range(20):
-                await read_status_code(burst[0])
-            start_time = time.monotonic()
-            other[1].write(requests[0])
-            status_code = await read_status_code(other[0])
-            seconds = time.monotonic() - start_time
-            for _ in requests[20:]:
-                await read_status_code(burst[0])
-        return status_code == 200 and seconds < 0.1
-
-    late_count = 0
-    for round_index in range(40):
-        time.sleep(1)
-        late_count += not asyncio.run(send_score_during_burst())
-        check_promise(
-            late_count < 3, f"{late_count} of {round_index + 1} scores failed or were late"
-        )
 
 
 @pytest.mark.manual

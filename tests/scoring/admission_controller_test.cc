@@ -204,6 +204,26 @@ TEST_P(AdmissionControllerTest, StallAtAPassingLoadCausesNoRefusal) {
   }
 }
 
+// The requests of the other clients divide the stall into gaps, and the burst takes 100 ms.
+TEST_P(AdmissionControllerTest, StallOfMostClientsCausesNoRefusal) {
+  RunFor(1s, {kPassingRate});
+  for (int index = 0; index < 20; ++index) {
+    RunFor(49ms, {});
+    RunFor(1ms, {.offered_rate = 3000});
+  }
+  EXPECT_EQ(RunFor(100ms, {10 * kPassingRate}).refused_count, 0);
+  EXPECT_EQ(RunFor(10s, {kPassingRate}).refused_count, 0);
+}
+
+TEST_P(AdmissionControllerTest, TimerAtAPassingLoadCausesNoRefusal) {
+  for (const Duration period : {25ms, 40ms, 100ms, 250ms, 1000ms}) {
+    for (int index = 0; index < 20; ++index) {
+      RunFor(period - 1ms, {.offered_rate = kPassingRate / 2, .is_client_stalled = true});
+      ASSERT_EQ(RunFor(1ms, {kPassingRate / 2}).refused_count, 0) << ToSeconds(period);
+    }
+  }
+}
+
 TEST_P(AdmissionControllerTest, RepeatedStallsAtALightLoadCauseNoRefusal) {
   Random random(2);
   for (int index = 0; index < 1000; ++index) {

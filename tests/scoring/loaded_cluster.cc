@@ -70,9 +70,13 @@ LoadedCluster::LoadedCluster(const runtime::Tuning& tuning, uint64_t seed)
   scheduler_.RunFor(1s);
 }
 
-const Client& LoadedCluster::AddClient(ClientOptions options) {
+Client& LoadedCluster::AddClient(ClientOptions options) {
   Client& client = clients_.emplace_back(std::move(options), clients_.size() << 32);
-  if (client.options.rows_per_second != 0) ScheduleArrival(client);
+  if (client.options.period != 0s) {
+    ScheduleBurst(client, /*due_count=*/0);
+  } else if (client.options.rows_per_second != 0) {
+    ScheduleArrival(client);
+  }
   for (uint32_t index = 0; index < client.options.window; ++index) {
     SendRequest(client, /*is_replaced=*/true);
   }
@@ -83,9 +87,21 @@ void LoadedCluster::ScheduleArrival(Client& client) {
   const double seconds = -std::log1p(-scheduler_.random().DrawFraction()) *
                          client.options.row_count / client.options.rows_per_second;
   scheduler_.Schedule(std::chrono::round<Duration>(seconds * 1s), [this, &client] {
-    if (is_stopped_) return;
+    if (is_stopped_ || client.is_stopped) return;
     SendRequest(client, /*is_replaced=*/false);
     ScheduleArrival(client);
+  });
+}
+
+void LoadedCluster::ScheduleBurst(Client& client, double due_count) {
+  const ClientOptions& options = client.options;
+  due_count += options.rows_per_second * ToSeconds(options.period) / options.row_count;
+  const Duration delay = options.period - scheduler_.now().time_since_epoch() % options.period;
+  scheduler_.Schedule(delay, [this, &client, due_count] {
+    if (is_stopped_ || client.is_stopped) return;
+    const auto request_count = static_cast<int>(due_count);
+    for (int index = 0; index < request_count; ++index) SendRequest(client, /*is_replaced=*/false);
+    ScheduleBurst(client, due_count - request_count);
   });
 }
 

@@ -19,6 +19,8 @@ struct ClientOptions {
   float input_value = 1;
   uint32_t connection_count = 8;
   uint32_t inputs_per_field = 1;
+  // If set, the requests of `rows_per_second` are sent together at each multiple of it.
+  Duration period{};
 };
 
 struct Exchange {
@@ -39,7 +41,8 @@ struct Client {
   ClientOptions options;
   uint64_t first_connection_id = 0;
   std::vector<Exchange> exchanges;
-  uint64_t row_count = 0;  // Of the successful requests that were answered during the load.
+  uint64_t row_count = 0;   // Of the successful requests that were answered during the load.
+  bool is_stopped = false;  // Ends the requests of `rows_per_second`.
 };
 
 // Three simulated one-core servers, which together score about kCapacity rows a second.
@@ -54,13 +57,15 @@ class LoadedCluster {
   simulation::SimulatedCluster& cluster() { return cluster_; }
   NodeId gateway() const { return cluster_.topology().GetGateway(0); }
 
-  const Client& AddClient(ClientOptions options);
+  Client& AddClient(ClientOptions options);
   runtime::ScoreRequest MakeScoreRequest(const ClientOptions& options);
   // Runs for `duration`, stops the clients, and expects an answer to every request.
   void FinishLoad(Duration duration);
 
  private:
   void ScheduleArrival(Client& client);
+  // `due_count` is the fraction of a request that earlier bursts have left.
+  void ScheduleBurst(Client& client, double due_count);
   void SendRequest(Client& client, bool is_replaced);
 
   const std::unique_ptr<model::Network> model_;

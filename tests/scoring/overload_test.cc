@@ -72,6 +72,64 @@ TEST_P(FirstSecondTest, RequestsOfManyRowsAreAnsweredPromptly) {
 INSTANTIATE_TEST_SUITE_P(RowCountsAndSeeds, FirstSecondTest,
                          testing::Combine(testing::Values(64, 65), simulation::ListSeeds(2)));
 
+// The parameters are the period of the clients' timer, and a load that passes with it.
+class TimerTest : public testing::TestWithParam<std::pair<Duration, double>> {};
+
+TEST_P(TimerTest, TripleLoadIsServedOrRefusedInTimeAndLeavesNoRefusals) {
+  const auto [period, rate] = GetParam();
+  LoadedCluster run;
+  const Client& steady = run.AddClient({.rows_per_second = rate, .period = period});
+  run.scheduler().RunFor(1s);
+  ASSERT_EQ(steady.CountAnswers(StatusCode::kResourceExhausted), 0);
+  const TimePoint start_time = run.scheduler().now();
+  Client& excess = run.AddClient({.rows_per_second = 2 * rate, .period = period});
+  run.scheduler().RunFor(2s);
+  excess.is_stopped = true;
+  run.scheduler().RunFor(1500ms);
+  const size_t refused_count = steady.CountAnswers(StatusCode::kResourceExhausted);
+  run.FinishLoad(500ms);
+
+  double on_time_count = 0;
+  for (const Client* client : {&steady, &std::as_const(excess)}) {
+    for (const Exchange& exchange : client->exchanges) {
+      const Duration time = exchange.send_time - start_time;
+      on_time_count += time >= 0s && time < 2s && !exchange.IsMiss() ? 1 : 0;
+      ASSERT_FALSE(time > 400ms && IsSlow(exchange)) << ToSeconds(time);
+    }
+  }
+  EXPECT_GT(on_time_count / 2, 0.8 * rate);
+  EXPECT_EQ(steady.CountAnswers(StatusCode::kResourceExhausted), refused_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Periods, TimerTest,
+                         testing::Values(std::pair(Duration(25ms), kPassingRate),
+                                         std::pair(Duration(40ms), 4500.0),
+                                         std::pair(Duration(60ms), 5000.0),
+                                         std::pair(Duration(100ms), 3800.0)));
+
+// Each answer releases the next request, so the queue neither grows nor shrinks.
+TEST(StandingQueueTest, IsAnOverloadUnlessOneConnectionHasAllOfIt) {
+  for (const uint32_t connection_count : {1, 8}) {
+    LoadedCluster run;
+    const Client& client = run.AddClient({.window = 1000, .connection_count = connection_count});
+    run.FinishLoad(3800ms);
+    EXPECT_EQ(client.CountAnswers(StatusCode::kResourceExhausted) != 0, connection_count != 1);
+  }
+}
+
+// The light client usually has nothing in flight when a burst arrives.
+TEST(PipelinedBurstTest, WaitsBehindTheScoresOfOtherConnections) {
+  for (const uint32_t connection_count : {1, 2}) {
+    LoadedCluster run;
+    const Client& light = run.AddClient({.rows_per_second = 100, .connection_count = 1});
+    const Client& bursts = run.AddClient(
+        {.rows_per_second = 5000, .connection_count = connection_count, .period = 400ms});
+    run.FinishLoad(2500ms);
+    EXPECT_LT(light.GetMissShare(), kMaxMissShare) << connection_count;
+    EXPECT_EQ(bursts.CountAnswers(StatusCode::kOk), bursts.exchanges.size());
+  }
+}
+
 // A load balancer would otherwise move the gateway's load to others, which are overloaded too.
 TEST(ReadinessTest, ProbesAreServedInAnOverloadWithManyConnections) {
   LoadedCluster run;

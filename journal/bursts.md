@@ -1,0 +1,55 @@
+# Admission of bursts
+
+## Problem
+
+The detector of [queue-delay.md](queue-delay.md) assumed smooth arrivals, and took every gap for a stall. So a [timer hid an overload](bug-timer-hides-overload.md), and
+[one burst delayed others](bug-pipelined-burst-delays-others.md). A stall at a bearable load must still cause no refusal, and its backlog looks just like one burst.
+
+Unless stated, figures are single seeds on `LoadedCluster`: three simulated servers that score about 10,000 rows a second. A passing load is tripled for 3 s.
+
+## Timers
+
+On-time scores after the overload's first second, as a share of the passing rate. Each column adds one change.
+
+| Period, ms | Passing rate | Before | Arrivals repay gaps | A burst may fill 40 ms; idle time is no throughput | Six passes for the limit, not three |
+|---|---|---|---|---|---|
+| None | 7,000 | 137% | 138% | 138% | 163% |
+| 25 | 7,000 | 103% | 112% | 118% | 145% |
+| 40 | 4,500 | 0 | 154% | 215% | 222% |
+| 40 | 7,000 | 106% | 108% | 96% | 123% |
+| 60 | 5,000 | 0 | 89% | 101% | 131% |
+| 100 | 3,800 | 0 | 84% | 92% | 106% |
+| Refused 1 s after the overload, at 40 ms and 7,000 | | 25% | 26% | 0.6% | 0 |
+
+Restarting the count whenever the queue has drained lowered the requests that took 100 ms in the first second from 64% to 1.6%, at a period of 60 ms.
+
+| Option | Outcome |
+|---|---|
+| Forgive only the last gap | Rejected by reasoning. Another client's rare requests divide one stall into many gaps. |
+| A token bucket at the peak throughput | Rejected by reasoning. A passing load on a timer fills it. |
+| Forgive a stall at the present peak throughput | The peak decays during the stall: 17 of 64 cases of `StallOfMostClientsCausesNoRefusal` failed. With the peak at its start, 4 of 400 fresh cases fail. |
+| Refuse any burst that would take over 100 ms | Rejected. See the limits. |
+
+## Pipelined bursts
+
+Misses of a client with 50 scores a second, beside bursts of 2,000 requests every 400 ms.
+
+| Connections of the burst | Before | Priorities, and an interval that ignores overtaken batches | Also 20 ms of work on the servers |
+|---|---|---|---|
+| 1 | 34% | 8.5% | 0 |
+| 4 | 37% | 13% | 0.4% |
+| 16 | 37% | 21% | 12% |
+
+| Option | Outcome |
+|---|---|
+| Send the burst as bulk scoring | Rejected by reasoning. The backlog of a stall would follow, and that class does not await a failover before it refuses. |
+| Fair queueing by virtual finish time | Rejected by reasoning. A micro-batch mixes connections, so either their order changes, which repeats scores, or each gets its own small passes. |
+| The small window for a gateway's only client too | It protects nobody, and changed the passes of `BusyServersGetFewRepeatedRequests`. |
+| No exception for one connection's burst | With smaller passes, the first answers came while the burst was still arriving, so it counted as growth: 89% of the real bursts got 429. |
+| Count one connection's growth only after 40 ms | `BriefSpareCapacityDoesNotEndTheLimit` failed in 2 of 64 cases. Now the count restarts only if that growth would have started an overload. |
+
+## Limits
+
+- A burst that drains before the next one arrives is no overload, however long it takes. With a period of 200 ms, the triple load was 54% of the capacity, and 28% of it took over 100 ms, while
+  on-time scores were 129% of the passing rate. Refusing the rest would put no further score on time, and would refuse the backlog of a stalled client too. `timeout_ms` bounds the wait.
+- Each connection's first 64 rows do not yield, so a burst on many connections is an ordinary queue.
