@@ -17,8 +17,12 @@ A trace of admission on real processes showed that: with `examples/small.toml`, 
 
 **Tests.** `CostlyRowsTest.FieldsThatShareAnInputLeaveARowLive` and `CostlyRowsTest.LargeValuesOfOneConnectionStayBulk` in `tests/scoring/overload_test.cc`, and `usual_value_test.cc`.
 
-**Cost.** If at least half of the counted connections send rows with half the values of the others, as lasting health checks with sparse rows may, the others' scores are bulk
-(`KnownIssueTest.ConnectionWithSmallValuesMakesAnotherOnesScoresBulk`). A connection's id is its address in memory, so successive short connections can count as one.
+**Measured work decides.** If half of the counted connections sent rows with half the values of the others, as health checks with sparse rows may, the others' scores were still bulk.
+Large values are now only a suspicion. `RowWorkTable` keeps the visits of a row for each quarter octave of magnitude. Once eight such rows have been scored, they stay bulk only if each costs
+over eight standard rows and twice the usual row. The others are live, and count with their measured size in their connection's share.
+`CostlyRowsTest.OnlyMeasuredWorkMakesLargeValuesBulk` replaces the expected failure, and two tests named `LargeValuesOfModerateWork...` check that such rows delay nobody.
+
+**Cost.** One more pass over each scored row's inputs on its gateway, which was not measured. A connection's id is its address in memory, so successive short connections can count as one.
 
 **Limits.** A client that has most connections and most requests still sets the usual value. So does a gateway's only client, until 0.1 s after
 another connection's 16th request.

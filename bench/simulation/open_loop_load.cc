@@ -185,20 +185,24 @@ void OpenLoopLoad::PrintGateways() const {
   struct GatewayScores {
     std::vector<Duration> latencies;
     size_t forwarded_count = 0;
+    size_t refused_count = 0;
   };
   std::map<NodeId, GatewayScores> gateways;
   for (const ScoreRecord& score : std::span(scores_).subspan(warmup_score_count_)) {
+    gateways[score.gateway].refused_count += score.is_refused ? 1 : 0;
     if (!score.is_served || !score.latency) continue;
     gateways[score.gateway].latencies.push_back(*score.latency);
     gateways[score.gateway].forwarded_count += score.is_forwarded ? 1 : 0;
   }
-  fmt::print("by gateway, p50/p99 ms/forwarded %/late %:");
-  for (const auto& [latencies, forwarded_count] : std::views::values(gateways)) {
+  fmt::print("by gateway, p50/p99 ms/forwarded %/late %/refused %:");
+  for (const auto& [latencies, forwarded_count, refused_count] : std::views::values(gateways)) {
+    const size_t served_count = std::max<size_t>(latencies.size(), 1);
     const size_t late_count =
         std::ranges::count_if(latencies, [](Duration latency) { return latency >= kMissLatency; });
-    fmt::print(" {:.0f}/{:.0f}/{}/{}", GetQuantileMilliseconds(latencies, 0.5),
-               GetQuantileMilliseconds(latencies, 0.99), 100 * forwarded_count / latencies.size(),
-               100 * late_count / latencies.size());
+    fmt::print(" {:.0f}/{:.0f}/{}/{}/{}", GetQuantileMilliseconds(latencies, 0.5),
+               GetQuantileMilliseconds(latencies, 0.99), 100 * forwarded_count / served_count,
+               100 * late_count / served_count,
+               100 * refused_count / (served_count + refused_count));
   }
   fmt::print("\n");
 }

@@ -5,31 +5,36 @@
 namespace neurocut::api {
 namespace {
 
-// The budget of the first thread, as a multiple of a serving thread's.
-constexpr size_t kBudgetFactor = 32;
+// The budgets of the first two threads, as multiples of a serving thread's. The second fits an
+// ordinary body of the largest size.
+constexpr size_t kFirstBudgetFactor = 32;
+constexpr size_t kSecondBudgetFactor = 256;
 
 }  // namespace
 
 BackgroundParser::BackgroundParser(const HttpServerOptions& options,
                                    runtime::TrafficCounters* traffic)
-    : max_bounded_work_(kBudgetFactor * options.limits.max_inline_body_bytes),
-      bounded_parser_(options.settings, options.model_name, traffic),
-      unbounded_parser_(options.settings, options.model_name, traffic) {}
+    : levels_{{{options, traffic, kFirstBudgetFactor * options.limits.max_inline_body_bytes},
+               {options, traffic, kSecondBudgetFactor * options.limits.max_inline_body_bytes},
+               {options, traffic, ParseBudget::kUnlimitedWork}}} {}
 
 BackgroundParser::~BackgroundParser() {
-  for (boost::asio::thread_pool* thread : {&bounded_thread_, &unbounded_thread_}) {
-    thread->stop();
-    thread->join();
+  for (Level& level : levels_) {
+    level.thread.stop();
+    level.thread.join();
   }
 }
 
-void BackgroundParser::SubmitJob(ParseJob job) {
-  boost::asio::post(bounded_thread_, [this, job = std::move(job)]() mutable {
-    if (job(bounded_parser_, max_bounded_work_)) return;
-    boost::asio::post(unbounded_thread_, [this, job = std::move(job)]() mutable {
-      NEUROCUT_CHECK(job(unbounded_parser_, ParseBudget::kUnlimitedWork));
-    });
-  });
+void BackgroundParser::SubmitJob(ParseJob job) { PostJob(0, std::move(job)); }
+
+void BackgroundParser::PostJob(size_t level_index, ParseJob job) {
+  NEUROCUT_CHECK(level_index < levels_.size());
+  boost::asio::post(levels_[level_index].thread,
+                    [this, level_index, job = std::move(job)]() mutable {
+                      Level& level = levels_[level_index];
+                      if (!job(level.parser, level.max_work))
+                        PostJob(level_index + 1, std::move(job));
+                    });
 }
 
 }  // namespace neurocut::api

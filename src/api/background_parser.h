@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/asio/thread_pool.hpp>
 #include <cstddef>
 
@@ -8,8 +9,8 @@
 
 namespace neurocut::api {
 
-// Parses the bodies that are too costly for a serving thread. A job that exceeds the budget of the
-// first thread starts again on a second one, so a body waits long only if it is very costly itself.
+// Parses the bodies that are too costly for a serving thread. A job that exceeds the budget of one
+// thread starts again on the next, so a body waits only for work of about its own size.
 class BackgroundParser {
  public:
   // `traffic` is as in RequestBuilder.
@@ -20,11 +21,18 @@ class BackgroundParser {
   void SubmitJob(ParseJob job);
 
  private:
-  const size_t max_bounded_work_;
-  BodyParser bounded_parser_;
-  BodyParser unbounded_parser_;
-  boost::asio::thread_pool bounded_thread_{1};
-  boost::asio::thread_pool unbounded_thread_{1};
+  struct Level {
+    Level(const HttpServerOptions& options, runtime::TrafficCounters* traffic, size_t max_work)
+        : max_work(max_work), parser(options.settings, options.model_name, traffic) {}
+
+    const size_t max_work;
+    BodyParser parser;
+    boost::asio::thread_pool thread{1};
+  };
+
+  void PostJob(size_t level_index, ParseJob job);
+
+  std::array<Level, 3> levels_;
 };
 
 }  // namespace neurocut::api

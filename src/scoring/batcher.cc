@@ -9,7 +9,11 @@ namespace {
 constexpr int64_t kUsualBatchCount = 2;  // In flight.
 constexpr uint32_t kWindowPassCount = kUsualBatchCount + 1;
 // Doubled input values can activate tens of times as many neurons.
-constexpr float kCostlyMagnitudeRatio = 2;
+constexpr float kLargeMagnitudeRatio = 2;
+// A row with such values is costly if it has this share of the largest live request's size, and
+// this multiple of the usual row's work.
+constexpr double kCostlyRowSizeShare = 1.0 / 8;
+constexpr double kCostlyRowWorkRatio = 2;
 // A row is wide only from this multiple of the usual length, since some models have no cheap rows.
 constexpr float kWideRowLengthRatio = 2;
 // The encoding of a wide row has fewer bytes for each input, so its length understates its work.
@@ -40,9 +44,9 @@ Batcher::Batcher(runtime::Environment& environment, replication::VersionReader& 
     : environment_(environment),
       versions_(versions),
       interval_factor_(std::min(1.0, router.graph().request_count() / kFullIntervalRequestCount)),
-      live_{{{environment, router, wire::LIVE_SCORING}, versions, partitions},
+      live_{{{environment, router, wire::LIVE_SCORING, row_work_}, versions, partitions},
             static_cast<double>(max_live_pass_size_)},
-      bulk_{{{environment, router, wire::BULK_SCORING}, versions, partitions},
+      bulk_{{{environment, router, wire::BULK_SCORING, row_work_}, versions, partitions},
             static_cast<double>(tuning_.scoring.max_live_request_size)} {}
 
 void Batcher::Score(runtime::ScoreRequest request,
@@ -76,6 +80,26 @@ void Batcher::TrackCostlyRequest(PendingScore& request) {
       };
 }
 
+std::optional<double> Batcher::EstimateSizeByValues(const runtime::ScoreRequest& request) const {
+  if (request.max_input_magnitude < kLargeMagnitudeRatio * usual_input_magnitude_.value()) return 0;
+  const std::optional<double> visit_count =
+      row_work_.EstimateVisitCount(request.max_input_magnitude);
+  if (!visit_count) return std::nullopt;
+  return request.row_count * *visit_count / static_cast<double>(tuning_.passes.standard_row_work);
+}
+
+bool Batcher::HasCostlyValues(const runtime::ScoreRequest& request) const {
+  const std::optional<double> size = EstimateSizeByValues(request);
+  if (!size) return true;
+  const double max_size = tuning_.scoring.max_live_request_size;
+  if (request.row_count > 1 && *size > max_size) return true;
+  const double usual_row_size =
+      row_work_.EstimateVisitCount(usual_input_magnitude_.value()).value_or(0) /
+      static_cast<double>(tuning_.passes.standard_row_work);
+  return *size > request.row_count *
+                     std::max(kCostlyRowSizeShare * max_size, kCostlyRowWorkRatio * usual_row_size);
+}
+
 bool Batcher::IsCostly(const runtime::ScoreRequest& request) const {
   const dataflow::WorkEstimator& estimator = live_.context.estimator;
   const bool is_large =
@@ -86,8 +110,7 @@ bool Batcher::IsCostly(const runtime::ScoreRequest& request) const {
       static_cast<float>(row_bytes) >= kWideRowLengthRatio * usual_row_bytes_.value() &&
       estimator.EstimateSize(1, kWideRowWorkFactor * row_bytes) >
           tuning_.scoring.max_live_request_size;
-  return is_large || has_wide_rows ||
-         request.max_input_magnitude >= kCostlyMagnitudeRatio * usual_input_magnitude_.value();
+  return is_large || has_wide_rows || HasCostlyValues(request);
 }
 
 Batcher::ClassQueue& Batcher::ChooseQueue(const runtime::ScoreRequest& request, TimePoint now) {
@@ -103,10 +126,12 @@ Batcher::ClassQueue& Batcher::ChooseQueue(const runtime::ScoreRequest& request, 
 void Batcher::AdmitRequest(PendingScore request, TimePoint now, bool is_in_burst) {
   const runtime::ScoreRequest& content = request.content;
   ClassQueue& queue = is_in_burst ? bulk_ : ChooseQueue(content, now);
-  const std::optional<AdmissionController::Ticket> ticket = queue.context.admission.Admit(
-      now, content.connection_id,
-      queue.context.estimator.EstimateUnroundedSize(content.row_count, content.rows.size()),
-      request.GetDeadline() - now, static_cast<double>(GetWindow(queue, Priority::kBacklogged)));
+  double size =
+      queue.context.estimator.EstimateUnroundedSize(content.row_count, content.rows.size());
+  if (&queue == &live_) size = std::max(size, EstimateSizeByValues(content).value_or(0));
+  const std::optional<AdmissionController::Ticket> ticket =
+      queue.context.admission.Admit(now, content.connection_id, size, request.GetDeadline() - now,
+                                    static_cast<double>(GetWindow(queue, Priority::kBacklogged)));
   if (!ticket) return request.on_reply(MakeOverloadError());
   request.ticket = *ticket;
   if (&queue == &live_ && !ticket->is_probe()) {

@@ -54,6 +54,9 @@ class Batcher {
     std::list<MicroBatch> batches;  // In the order in which their passes start.
   };
 
+  // 0 for usual input values, and absent for large ones whose work has not been measured.
+  std::optional<double> EstimateSizeByValues(const runtime::ScoreRequest& request) const;
+  bool HasCostlyValues(const runtime::ScoreRequest& request) const;
   bool IsCostly(const runtime::ScoreRequest& request) const;
   // Keeps `request` in costly_pipelines_ until it is answered.
   void TrackCostlyRequest(PendingScore& request);
@@ -78,6 +81,7 @@ class Batcher {
   const double interval_factor_;  // Scales the time between cuts. At most 1.
   const uint32_t max_live_pass_size_ =
       tuning_.scoring.GetMaxLivePassSize(environment_.topology().partition_count);
+  RowWorkTable row_work_;
   ClassQueue live_;
   ClassQueue bulk_;
   double bulk_window_ = tuning_.scoring.max_live_request_size;  // While there is live traffic.

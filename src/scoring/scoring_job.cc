@@ -71,6 +71,9 @@ void ScoringJob::FinishPass(const RunningPass& running) {
   context_.estimator.ObserveWork(EstimateByteCount(rows.count), result.work);
   if (!result.is_over_budget) {
     std::ranges::copy(result.rows, results_.begin() + rows.begin);
+    for (uint32_t index = rows.begin; index < rows.begin + rows.count; ++index) {
+      context_.row_work.AddRow(rows_.GetRow(index), results_[index].visit_count);
+    }
     context_.median_pass_duration.AddSample(context_.environment.GetTime() -
                                             running.pass->start_time());
     return;

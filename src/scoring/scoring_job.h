@@ -8,6 +8,7 @@
 
 #include "dataflow/routed_pass.h"
 #include "dataflow/work_estimator.h"
+#include "scoring/row_work_table.h"
 
 namespace neurocut::scoring {
 
@@ -16,6 +17,7 @@ struct ScoringContext {
   runtime::Environment& environment;
   dataflow::Router& router;
   const wire::PassClass pass_class;
+  RowWorkTable& row_work;  // Of all classes.
   dataflow::WorkEstimator estimator{environment.tuning()};
   dataflow::QuantileTracker median_pass_duration{0.5};
   // Of the passes in flight. A row that is larger than a full pass counts as a full pass.

@@ -109,45 +109,27 @@ TEST_F(CostlyBodyTest, TimeoutBeforeTheParseNamesThatCause) {
   EXPECT_THAT(request->GetStatus(), IsError(StatusCode::kUnavailable, "body was parsed"));
 }
 
-TEST(BackgroundParserTest, JobWithinTheBudgetOvertakesACostlyOne) {
-  std::promise<void> cheap_job_done;
-  const std::future<void> cheap_job = cheap_job_done.get_future();
-  std::promise<bool> was_overtaken;
-  std::future<bool> result = was_overtaken.get_future();
-  BackgroundParser parser(MakeOptionsWithCrosses(), nullptr);
-  parser.SubmitJob([&](BodyParser&, size_t max_work) {
-    if (max_work != ParseBudget::kUnlimitedWork) return false;
-    was_overtaken.set_value(cheap_job.wait_for(60s) == std::future_status::ready);
-    return true;
-  });
-  parser.SubmitJob([&](BodyParser&, size_t) {
-    cheap_job_done.set_value();
-    return true;
-  });
-  EXPECT_TRUE(result.get());
-}
-
-// An expected failure: it asserts the violation of
-// journal/bug-costly-bodies-delay-other-clients.md.
-TEST(BackgroundParserTest, KnownIssueJobsOverTheBudgetWaitForEachOther) {
-  std::promise<void> second_job_done;
-  const std::future<void> second_job = second_job_done.get_future();
-  std::promise<bool> was_overtaken;
-  std::future<bool> result = was_overtaken.get_future();
-  const HttpServerOptions options = MakeOptionsWithCrosses();
-  BackgroundParser parser(options, nullptr);
-  parser.SubmitJob([&](BodyParser&, size_t max_work) {
-    if (max_work != ParseBudget::kUnlimitedWork) return false;
-    was_overtaken.set_value(second_job.wait_for(1s) == std::future_status::ready);
-    return true;
-  });
-  parser.SubmitJob([&](BodyParser&, size_t max_work) {
-    if (max_work < size_t{9} << 20) return false;
-    second_job_done.set_value();
-    return true;
-  });
-  EXPECT_FALSE(result.get());
-  EXPECT_EQ(second_job.wait_for(60s), std::future_status::ready);
+TEST(BackgroundParserTest, JobOvertakesAFarCostlierOne) {
+  constexpr size_t kUnlimited = ParseBudget::kUnlimitedWork;
+  for (const auto& [cheap_work, costly_work] : std::vector<std::pair<size_t, size_t>>{
+           {1, kUnlimited}, {1, 9 << 20}, {9 << 20, kUnlimited}, {32 << 20, kUnlimited}}) {
+    std::promise<void> cheap_job_done;
+    const std::future<void> cheap_job = cheap_job_done.get_future();
+    std::promise<bool> was_overtaken;
+    std::future<bool> result = was_overtaken.get_future();
+    BackgroundParser parser(MakeOptionsWithCrosses(), nullptr);
+    parser.SubmitJob([&](BodyParser&, size_t max_work) {
+      if (max_work < costly_work) return false;
+      was_overtaken.set_value(cheap_job.wait_for(60s) == std::future_status::ready);
+      return true;
+    });
+    parser.SubmitJob([&](BodyParser&, size_t max_work) {
+      if (max_work < cheap_work) return false;
+      cheap_job_done.set_value();
+      return true;
+    });
+    EXPECT_TRUE(result.get()) << cheap_work;
+  }
 }
 
 }  // namespace

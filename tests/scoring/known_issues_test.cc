@@ -11,27 +11,6 @@ size_t CountRefusals(const Client& client) {
   return client.CountAnswers(StatusCode::kResourceExhausted);
 }
 
-// journal/bug-large-values-become-live-class.md
-TEST(KnownIssueTest, ConnectionWithSmallValuesMakesAnotherOnesScoresBulk) {
-  for (const bool has_small_values : {false, true}) {
-    LoadedCluster run;
-    run.AddClient({.rows_per_second = 200, .input_value = 2.5, .connection_count = 1});
-    run.scheduler().RunFor(1s);
-    run.AddClient({.rows_per_second = 40,
-                   .input_value = has_small_values ? 1.0F : 2.5F,
-                   .connection_count = 1});
-    run.scheduler().RunFor(1s);
-    bool has_bulk_pass = false;
-    run.cluster().set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
-      has_bulk_pass |=
-          message.has_stage_request() && message.stage_request().pass_class() == wire::BULK_SCORING;
-      return true;
-    });
-    run.FinishLoad(500ms);
-    EXPECT_EQ(has_bulk_pass, has_small_values);
-  }
-}
-
 // journal/bug-many-producer-ids-starve-others.md
 TEST(KnownIssueTest, BackfillWithManyProducerIdsGetsLiveBatchesRefused) {
   constexpr int kProducerCount = 200;

@@ -309,6 +309,29 @@ TEST(CostlyRowsTest, LargeValuesOfOneConnectionStayBulk) {
   ExpectCostlyRowsToDelayNoOthers({.window = 64, .input_value = 1000}, 2s);
 }
 
+TEST(CostlyRowsTest, LargeValuesOfModerateWorkDelayNoOthers) {
+  ExpectCostlyRowsToDelayNoOthers({.window = 64, .input_value = 2.5}, 2s);
+}
+
+// A row with values of 2.5 has 5 standard rows of work, and one with values of 1,000 has 10.
+TEST(CostlyRowsTest, OnlyMeasuredWorkMakesLargeValuesBulk) {
+  for (const float input_value : {2.5F, 1000.0F}) {
+    LoadedCluster run;
+    run.AddClient({.rows_per_second = 200, .input_value = input_value, .connection_count = 1});
+    run.scheduler().RunFor(1s);
+    run.AddClient({.rows_per_second = 40, .connection_count = 1});
+    run.scheduler().RunFor(1s);
+    bool has_bulk_pass = false;
+    run.cluster().set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+      has_bulk_pass |=
+          message.has_stage_request() && message.stage_request().pass_class() == wire::BULK_SCORING;
+      return true;
+    });
+    run.FinishLoad(500ms);
+    EXPECT_EQ(has_bulk_pass, input_value == 1000);
+  }
+}
+
 TEST(CostlyRowsTest, FieldsThatShareAnInputLeaveARowLive) {
   LoadedCluster run;
   run.AddClient({.rows_per_second = 500});
@@ -340,6 +363,10 @@ TEST(CostlyRowsTest, SingleWideRowsAreBulk) {
 
 TEST_F(IsolationTest, CostlyScoresThatAreNotPredicted) {
   EXPECT_GT(RunWithClient({.window = 8, .input_value = 1.9F}).row_count, 0);
+}
+
+TEST_F(IsolationTest, LargeValuesOfModerateWork) {
+  EXPECT_GT(RunWithClient({.window = 8, .input_value = 2.5}).row_count, 0);
 }
 
 TEST_F(IsolationTest, BatchOverTheWorkBudget) {
