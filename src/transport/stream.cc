@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "transport/byte_queue.h"
+#include "transport/handshake_queue.h"
 #include "transport/name_resolver.h"
 #include "transport/tls_session.h"
 
@@ -292,11 +293,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void WaitForInput() {
     if (!is_connected_ || std::exchange(is_waiting_for_input_, true)) return;
     socket_.async_wait(tcp::socket::wait_read, Guard([this](error_code error) {
-                         is_waiting_for_input_ = false;
                          if (error) return Close(MakeSocketError("receive", error.value()));
-                         // Reading ahead of a pending delivery would let input_ grow without bound.
-                         if (!is_paused_ && !is_delivery_pending_) Receive();
+                         // The answer to the ClientHello has the costly operations.
+                         if (!is_accepted_ || !tls_ || has_sent_bytes_) return HandleReadable();
+                         asio::use_service<HandshakeQueue>(io_context_).Enqueue(Guard([this] {
+                           HandleReadable();
+                         }));
                        }));
+  }
+
+  void HandleReadable() {
+    is_waiting_for_input_ = false;
+    // Reading ahead of a pending delivery would let input_ grow without bound.
+    if (!is_paused_ && !is_delivery_pending_) Receive();
   }
 
   void ContinueOutput() {
@@ -326,6 +335,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const ssize_t count = send(socket_.native_handle(), output_.view().data(), output_.size(),
                                MSG_DONTWAIT | MSG_NOSIGNAL);
     ++counters_->send_calls;
+    has_sent_bytes_ = true;
     if (count >= 0) {
       counters_->sent_bytes += count;
       output_.Consume(count);
@@ -375,6 +385,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_accepted_ = false;
   bool is_connected_ = false;  // TCP.
   bool is_open_ = false;       // TCP and TLS.
+  bool has_sent_bytes_ = false;
   bool is_paused_ = false;
   bool is_delivery_pending_ = false;
   bool is_waiting_for_input_ = false;
