@@ -89,7 +89,7 @@ gates even before its export, because other work took the cores.
 ## Open
 
 Chunks pass through the threads of a gateway that also relay scores. In that last run the export added about 20% of a
-core to each of two threads. The pauses react to a training backlog, but not to late scores.
+core to each of two threads. The pauses then reacted to a training backlog, but [not yet to late scores](bug-export-delays-scores.md).
 
 With the pauses for a training backlog, the stand-in's export at 1x took 80 s. The worst acknowledgement p99 fell from
 50 s to 1.3 s, and the worst window's misses from 4.3% to 3.2%. The machine was also quieter than in the earlier run.

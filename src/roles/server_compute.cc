@@ -79,6 +79,7 @@ void ServerCompute::HandleStageRequest(NodeId router, wire::StageRequest& reques
   if (!state || (is_training && !gradients)) {
     return stages_.HandleRequest(router, request, std::nullopt);
   }
+  storage_.ObservePass();
   if (is_training) {
     storage_.ObserveTrainingPass(state->version());
     slice_scheduler_.ObserveCommit(environment_.GetTime() - request.version_age_ms() * 1ms);

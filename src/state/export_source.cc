@@ -136,8 +136,10 @@ void ExportSource::HandleRead(NodeId gateway, const wire::ExportRequest& request
 }
 
 bool ExportSource::ServeRead(bool is_idle) {
-  if (reads_.empty() || (!is_idle && environment_.GetTime() < next_busy_read_time_)) return false;
-  next_busy_read_time_ = environment_.GetTime() + kBusyReadInterval;
+  if (reads_.empty()) return false;
+  const TimePoint now = environment_.GetTime();
+  if (now < pacer_.next_chunk_time() || (!is_idle && now < next_busy_read_time_)) return false;
+  next_busy_read_time_ = now + kBusyReadInterval;
   const auto [gateway, request] = std::move(reads_.front());
   reads_.pop_front();
   wire::Envelope message;
@@ -160,6 +162,8 @@ bool ExportSource::ServeRead(bool is_idle) {
     reply.set_is_declined(true);
   }
   environment_.Send(gateway, message);
+  environment_.FlushMessages();
+  pacer_.RecordChunk(now, environment_.GetTime());
   return true;
 }
 

@@ -7,6 +7,7 @@
 
 #include "engine/cell_scanner.h"
 #include "engine/undo_table.h"
+#include "state/chunk_pacer.h"
 #include "state/replica.h"
 
 namespace neurocut::state {
@@ -16,14 +17,18 @@ namespace neurocut::state {
 class ExportSource {
  public:
   // The arguments must outlive this object.
-  ExportSource(runtime::Environment& environment, Replica& replica)
-      : environment_(environment), replica_(replica) {}
+  ExportSource(runtime::Environment& environment, Replica& replica, ChunkPacer& pacer)
+      : environment_(environment), replica_(replica), pacer_(pacer) {}
 
   void HandleLease(const wire::ExportLease& lease);
   void HandleRead(NodeId gateway, const wire::ExportRequest& request);
   // Merges a part of a committed step or answers a queued read, and returns false if neither is
   // due. Unless `is_idle`, both have a rate limit.
   bool ComputeSlice(bool is_idle) { return MergeSlice(is_idle) || ServeRead(is_idle); }
+  // When an idle server must call ComputeSlice again.
+  TimePoint GetNextReadTime() const {
+    return reads_.empty() ? kDistantFuture : pacer_.next_chunk_time();
+  }
   uint64_t GetMemoryBytes() const;
 
   void DiscardExpiredLeases();
@@ -57,6 +62,7 @@ class ExportSource {
 
   runtime::Environment& environment_;
   Replica& replica_;
+  ChunkPacer& pacer_;
   std::map<uint64_t, Lease> leases_;  // By export id.
   uint64_t max_byte_count_ = 0;       // Of all leases, as of when the replica was last open.
   std::deque<std::pair<NodeId, wire::ExportRequest>> reads_;

@@ -196,8 +196,7 @@ void ReadChunksUntil(Simulation& run, const wire::ExportRequest& request, TimePo
       });
 }
 
-// Open bug: journal/bug-export-delays-scores.md. Invert the test once it is fixed.
-TEST(ExportTest, KnownIssueScoresWaitBehindChunks) {
+TEST(ExportTest, ScoresDoNotWaitBehindConcurrentReads) {
   const auto scenario = [](Simulation& run) {
     run.clients.set_producing(false);
     wire::ExportRequest request;
@@ -205,6 +204,7 @@ TEST(ExportTest, KnownIssueScoresWaitBehindChunks) {
     request.set_export_id(CallExport(run, {}).value().export_id());
     request.set_chunk_index(1);  // A full chunk of connections.
     run.scheduler.RunFor(1s);
+    run.clients.AddScorer(3ms);
     const auto measure_max_score_latency = [&](int concurrent_read_count) {
       run.clients.TakeCounters();
       for (int count = 0; count < concurrent_read_count; ++count) {
@@ -213,9 +213,9 @@ TEST(ExportTest, KnownIssueScoresWaitBehindChunks) {
       run.scheduler.RunFor(400ms);
       return ToMilliseconds(run.clients.counters().max_score_latency);
     };
-    const double idle_latency = measure_max_score_latency(0);
+    const double latency_behind_one_chunk = measure_max_score_latency(1);
     // The command's default: 4 threads with 2 reads each.
-    EXPECT_GT(measure_max_score_latency(8), 2 * idle_latency);
+    EXPECT_LT(measure_max_score_latency(8), 1.4 * latency_behind_one_chunk);
   };
   const CostModel costs{.max_speed_ratio = 1, .mean_stall_interval = 0s};
   RunScenario({.partition_count = 1, .replica_count = 1, .gateway_count = 1, .costs = costs},

@@ -73,5 +73,36 @@ TEST(StateTransferTest, WrongCopyIsRepeatedFromOnePeer) {
   RunTransfer(handle_reply, /*expected_rejection_count=*/1);
 }
 
+TEST(StateTransferTest, ScoresDoNotWaitBehindTheChunksOfSeveralReaders) {
+  const auto scenario = [](Simulation& run) {
+    const std::vector<NodeId> readers(run.cluster.topology().servers().begin() + 1,
+                                      run.cluster.topology().servers().end());
+    for (const NodeId server : readers) {
+      run.cluster.Kill(server, Crash::kPower, 4s);
+      run.cluster.GetMachine(server).disk.RestoreImage({});
+      run.cluster.GetMachine(server).compute_resume_time = run.scheduler.now() + 5s;
+      run.scheduler.RunFor(10ms);
+    }
+    run.scheduler.RunFor(4s);
+    run.clients.set_producing(false);
+    run.scheduler.RunFor(500ms);
+    run.clients.TakeCounters();
+    const LogRecorder log(run.cluster);
+    ASSERT_TRUE(run.scheduler.RunUntil(
+        [&] { return log.CountLines("copied version") == readers.size(); }, 10s));
+    EXPECT_LT(ToMilliseconds(run.clients.counters().max_score_latency), 8);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    run.clients.set_producing(true);
+  };
+  // The model is small, so each chunk is charged as a full one on a slow network: 3 ms in all.
+  const auto get_message_size = [](const wire::Envelope& message) -> uint64_t {
+    return message.state_transfer_reply().chunk().empty() ? message.ByteSizeLong() : 400'000;
+  };
+  const CostModel costs{
+      .get_message_size = get_message_size, .max_speed_ratio = 1, .mean_stall_interval = 0s};
+  RunScenario({.partition_count = 1, .replica_count = 8, .gateway_count = 1, .costs = costs},
+              scenario, 1, [](uint64_t) { return MakeDenseModel(2, 100); });
+}
+
 }  // namespace
 }  // namespace neurocut::simulation

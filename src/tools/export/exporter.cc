@@ -175,7 +175,7 @@ class ChunkReader {
     neurons_.clear();
     edges_.clear();
     for (uint64_t index = range.begin, next_index = index; index < range.end; ++index) {
-      throttle_.WaitForTraining();
+      throttle_.WaitForCapacity();
       const auto start_time = std::chrono::steady_clock::now();
       for (; next_index < std::min(range.end, index + kMaxChunksInFlight); ++next_index) {
         RequestChunk(range.partition, next_index);
