@@ -21,6 +21,7 @@ struct Options {
   uint32_t steps_per_round = 4;
   uint32_t passes_per_step = 20;
   uint32_t rows_per_pass = 2000;
+  bool retains_passes = false;
 };
 
 struct PhaseCost {
@@ -68,7 +69,8 @@ class StepBenchmark {
                  options.load_thread_count),
         version_(cluster_.version()),
         parameters_(cluster_.parameters()),
-        table_sizes_(cluster_.partition_count()) {
+        table_sizes_(cluster_.partition_count()),
+        pass_table_sizes_(cluster_.partition_count()) {
     for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
       cluster_.GetPartition(0, index).ReservePreparationMemory();
     }
@@ -121,13 +123,31 @@ class StepBenchmark {
     model::StepTotals totals;
     totals.active_counts.resize(settings_.layers.size());
     for (uint32_t pass = 0; pass < options_.passes_per_step; ++pass) {
-      RunPass(trainers[pass % trainers.size()], totals);
+      Accumulators& accumulators = trainers[pass % trainers.size()];
+      options_.retains_passes ? RunRetainedPass(accumulators, totals)
+                              : RunPass(accumulators, totals);
     }
     previous_version_ = std::exchange(version_, version_.GetNext());
     for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
       UpdatePartition(index, trainers);
     }
     parameters_ = model::UpdateGlobalParameters(settings_, parameters_, totals);
+  }
+
+  // As in StageRunner, each backward request has its own table.
+  void RunRetainedPass(Accumulators& accumulators, model::StepTotals& totals) {
+    Accumulators pass_sums;
+    for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
+      pass_sums.emplace_back(cluster_.GetPartition(0, index), pass_table_sizes_[index]);
+    }
+    RunPass(pass_sums, totals);
+    PhaseCost& cost = GetCost("seal gradients");
+    for (uint32_t index = 0; index < cluster_.partition_count(); ++index) {
+      TimeSlices(cost, [&] { return pass_sums[index].SealTables(cluster_.threads()); });
+      cost.item_count += pass_table_sizes_[index] = pass_sums[index].GetTableSize();
+      accumulators[index].IncludeSums(
+          std::make_shared<const engine::GradientAccumulator>(std::move(pass_sums[index])));
+    }
   }
 
   void RunPass(Accumulators& accumulators, model::StepTotals& totals) {
@@ -213,7 +233,8 @@ class StepBenchmark {
   Version previous_version_;
   Version version_;
   model::GlobalParameters parameters_;
-  std::vector<size_t> table_sizes_;  // Of the last gradients of each partition.
+  std::vector<size_t> table_sizes_;       // Of the last gradients of each partition.
+  std::vector<size_t> pass_table_sizes_;  // Likewise, of the last retained pass.
   uint64_t next_row_ = 0;
   std::deque<PhaseCost> costs_;
 };
@@ -242,6 +263,8 @@ BenchmarkFunction ConfigureBenchmark(CLI::App& app) {
                                     {"--pass-rows", &options->rows_per_pass}}) {
     app.add_option(name, *value)->check(CLI::PositiveNumber);
   }
+  app.add_flag("--retain-passes", options->retains_passes,
+               "Keep each pass's gradient sums separate, as groups of three or more do");
   return [options](const model::Network& network) { RunBenchmark(network, *options); };
 }
 

@@ -60,6 +60,19 @@ void LayerTable::AddInputs(const model::RowBatch& rows, const InputDestinationCa
   }
 }
 
+void LayerTable::CountList(const ReturnedList& returned, RowTotals& totals) {
+  NEUROCUT_CHECK(route_->is_limited_by_router);
+  active_counts_.resize(row_count_);
+  returned.list.VisitOccurrences(
+      [counts = active_counts_.data(), sums = totals.logit_sums.data(),
+       weights = returned.output_weights.data(),
+       bits = returned.list.value_bits.data()](uint32_t row, size_t index) {
+        sums[row] = model::AddFixed(
+            sums[row], model::ComputeTerm(weights[index], std::bit_cast<float>(bits[index])));
+        ++counts[row];
+      });
+}
+
 void LayerTable::AddList(PartitionId partition, const ReturnedList& returned) {
   const ActivationList& list = returned.list;
   const uint32_t first_tag = origins_.empty() ? 0 : origins_.back().end;
@@ -82,13 +95,7 @@ void LayerTable::AddList(PartitionId partition, const ReturnedList& returned) {
   }
   Block& block = blocks_.back();
   block.list.AppendList(list);
-  {
-    Appender terms(block.logit_terms, returned.output_weights.size());
-    for (const uint32_t* bits = list.value_bits.data();
-         const float weight : returned.output_weights) {
-      terms.Append(model::ComputeTerm(weight, std::bit_cast<float>(*bits++)));
-    }
-  }
+  block.output_weights.append_range(returned.output_weights);
   for (uint32_t word = 0; word < CountDestinationWords(*route_); ++word) {
     ScratchArray<uint32_t>& masks = block.activation_destinations[word];
     if (returned.destinations[word].size() != 0) {
@@ -103,22 +110,17 @@ void LayerTable::AddList(PartitionId partition, const ReturnedList& returned) {
 
 void LayerTable::ApplyLimit(RowTotals& totals) {
   NEUROCUT_CHECK(route_->is_limited_by_router);
-  ScratchVector<uint32_t> counts(row_count_);
-  VisitOccurrences([counts = counts.data(), sums = totals.logit_sums.data()](
-                       const Block& block, uint32_t row, size_t index) {
-    sums[row] = model::AddFixed(sums[row], block.logit_terms[index]);
-    ++counts[row];
-  });
   const uint32_t limit = settings_->layers[layer_index_].max_active;
-  for (uint32_t row = 0; row < row_count_; ++row) {
-    totals.active_hidden_counts[row] += std::min(counts[row], limit);
+  for (size_t row = 0; row < active_counts_.size(); ++row) {
+    totals.active_hidden_counts[row] += std::min(active_counts_[row], limit);
   }
-  if (std::ranges::any_of(counts, [limit](uint32_t count) { return count > limit; })) {
-    RemoveLowestActivations(counts, totals);
+  if (std::ranges::any_of(active_counts_, [limit](uint32_t count) { return count > limit; })) {
+    RemoveLowestActivations(totals);
   }
 }
 
-void LayerTable::RemoveLowestActivations(std::span<const uint32_t> counts, RowTotals& totals) {
+void LayerTable::RemoveLowestActivations(RowTotals& totals) {
+  const std::span<const uint32_t> counts = active_counts_;
   const uint32_t limit = settings_->layers[layer_index_].max_active;
   const auto get_key = [](const Block& block, size_t index) {
     return GetLimitKey(block.list.neurons[index], block.list.value_bits[index]);
@@ -137,7 +139,9 @@ void LayerTable::RemoveLowestActivations(std::span<const uint32_t> counts, RowTo
   VisitOccurrences([&, tag = 0U](const Block& block, uint32_t row, size_t index) mutable {
     if (get_key(block, index) < lowest_kept_keys[row]) {
       removed_tags_.push_back(tag);
-      totals.logit_sums[row] = model::AddFixed(totals.logit_sums[row], -block.logit_terms[index]);
+      const model::Fixed term = model::ComputeTerm(
+          block.output_weights[index], std::bit_cast<float>(block.list.value_bits[index]));
+      totals.logit_sums[row] = model::AddFixed(totals.logit_sums[row], -term);
     }
     ++tag;
   });
@@ -155,7 +159,7 @@ void LayerTable::SealRows(std::span<const uint8_t> is_stopped, bool is_training)
     }
   }
   for (Block& block : blocks_) {
-    block.logit_terms = {};
+    block.output_weights = {};
     if (!is_filtered_) {
       shared_lists_.reserve(shared_lists_.size() + EstimateBytes(block.list));
       AppendList(block.list, shared_lists_);

@@ -26,9 +26,13 @@ class LayerTable {
 
   // Filters them by `cache`, unless that is null.
   void AddInputs(const model::RowBatch& rows, const InputDestinationCache* cache);
+  // For a layer that the router limits: adds the list's logit terms to `totals`, as if max_active
+  // removed none. Lists may come in any order, so that no work waits for the last reply.
+  void CountList(const ReturnedList& returned, RowTotals& totals);
   // `partition` must not decrease from call to call.
   void AddList(PartitionId partition, const ReturnedList& returned);
-  // Applies max_active, and adds the remaining activations to `totals`.
+  // Applies max_active to the lists, which must have been counted and added, and completes
+  // `totals`.
   void ApplyLimit(RowTotals& totals);
   // Drops the rows whose element of `is_stopped` is not 0.
   void SealRows(std::span<const uint8_t> is_stopped, bool is_training);
@@ -54,7 +58,7 @@ class LayerTable {
     ActivationList list;
     // These two have one element for each activation.
     DestinationWords activation_destinations;
-    engine::ScratchArray<model::Fixed> logit_terms;  // Until it is sealed.
+    engine::ScratchArray<float> output_weights;  // Until it is sealed.
     // These two have one for each occurrence, once it is sealed.
     DestinationWords occurrence_destinations;
     engine::ScratchArray<uint32_t> tags;  // Only in training.
@@ -66,8 +70,8 @@ class LayerTable {
       block.list.VisitOccurrences([&](uint32_t row, size_t index) { visit(block, row, index); });
     }
   }
-  // Sets removed_tags_, and takes their terms out of `totals`. `counts` is by row.
-  void RemoveLowestActivations(std::span<const uint32_t> counts, RowTotals& totals);
+  // Sets removed_tags_, and takes their terms out of `totals`.
+  void RemoveLowestActivations(RowTotals& totals);
   // Sorts the occurrences, and leaves out those that are removed or in a stopped row.
   void RebuildBlocks(std::span<const uint8_t> is_stopped);
   uint32_t CountMaskWords() const { return is_filtered_ ? CountDestinationWords(*route_) : 0; }
@@ -88,6 +92,7 @@ class LayerTable {
   ScratchVector<Block> blocks_;
   std::string shared_lists_;
 
+  ScratchVector<uint32_t> active_counts_;  // By row. Empty until CountList.
   ScratchVector<Origin> origins_;
   std::vector<uint32_t> removed_tags_;      // Ascending.
   ScratchVector<model::Fixed> error_sums_;  // By tag. Empty unless it is training.

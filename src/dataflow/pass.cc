@@ -127,6 +127,12 @@ bool Pass::State::ReadForwardReply(PartitionId partition, ByteReader reader,
     return false;
   }
   hop_work += work;
+  for (const ReturnedList& list : lists) {
+    if (list.layer_index == 0 && cache != nullptr) cache->InsertList(partition, list);
+    if (graph.GetRoute(list.layer_index).is_limited_by_router) {
+      tables[list.layer_index].CountList(list, totals);
+    }
+  }
   return true;
 }
 
@@ -175,7 +181,6 @@ void Pass::State::MergeReplies() {
   for (size_t position = 0; const PartitionId partition : graph.GetPartitions(stage_index)) {
     for (const ReturnedList& list : *replies[position++]) {
       tables[list.layer_index].AddList(partition, list);
-      if (list.layer_index == 0 && cache != nullptr) cache->InsertList(partition, list);
     }
   }
   const std::span<const uint32_t> layers = graph.GetLayers(stage_index);
