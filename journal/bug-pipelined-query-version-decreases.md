@@ -10,4 +10,7 @@ Found by a model testing the core.
 
 **Test.** `PipeliningTest.QueriesAgainRatherThanGoBackward`.
 
-**Cost.** One more read for such a query. An admin action is not repeated, so the response to one that is pipelined behind a later version still states its own.
+**Cost.** One more read for such a query.
+
+**Admin actions** were first exempt, so the response to one could state a lower version than the response before it. They are now repeated too: a committed `request_id` gets its original outcome, with the present version and state.
+`PipeliningTest.RepeatsAnAdminActionRatherThanGoBackward` shows it.

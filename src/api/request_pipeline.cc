@@ -221,11 +221,10 @@ void RequestPipeline::StartExport(wire::ExportRequest request) {
 
 void RequestPipeline::StartAdminRequest(runtime::AdminCall call) {
   call.cancellation = cancellation_.get_token();
-  const bool is_query = call.request.kind() == wire::AdminRequest::READ_STATE;
-  auto start = [this, call = std::move(call)](size_t index) {
+  // A repeated action gets its original outcome, with the present version and state.
+  StartQuery([this, call = std::move(call)](size_t index) {
     server_.service.Administer(call, MakeHandler<wire::AdminReply>(index));
-  };
-  return is_query ? StartQuery(std::move(start)) : start(requests_.size() - 1);
+  });
 }
 
 Status RequestPipeline::StartAfterTokenCheck(std::string token,

@@ -165,7 +165,7 @@ class FakeService final : public runtime::GatewayService {
                   runtime::ReplyHandler<wire::AdminReply> on_reply) override {
     ++admin_call_count;
     wire::AdminReply reply;
-    reply.set_version(UINT64_MAX);  // Tests answer scores with any version.
+    reply.set_version(admin_version);
     on_reply(std::move(reply));
   }
 
@@ -189,6 +189,7 @@ class FakeService final : public runtime::GatewayService {
   }
 
   std::atomic<int> admin_call_count = 0;
+  std::atomic<uint64_t> admin_version = UINT64_MAX;  // Tests answer scores with any version.
 
  private:
   struct IdempotencyRecord {

@@ -50,6 +50,24 @@ TEST_F(PipeliningTest, QueriesAgainRatherThanGoBackward) {
   ExpectScore(client, 2, 3);
 }
 
+TEST_F(PipeliningTest, RepeatsAnAdminActionRatherThanGoBackward) {
+  service.admin_version = 1;
+  SocketClient client(GetEndpoint());
+  client.Send(
+      FormatLongTimeoutScore(1) +
+      FormatPost("/v1/admin/actions", R"({"action":"pause","request_id":"a","seen_version":0})") +
+      FormatLongTimeoutScore(2));
+  // The last request has started, so the action has been answered at an earlier version.
+  std::array calls = {service.TakeScoreCall(), service.TakeScoreCall()};
+  service.admin_version = 2;
+  calls[0].Reply(2);
+  calls[1].Reply(2);
+  ExpectScore(client, 1, 2);
+  EXPECT_EQ(client.Receive().ParseBody().at("version"), 2);
+  ExpectScore(client, 2, 2);
+  EXPECT_EQ(service.admin_call_count, 2);
+}
+
 TEST_F(PipeliningTest, ScoresAgainRatherThanGoBackward) {
   SocketClient client(GetEndpoint());
   client.Send(FormatLongTimeoutScore(1) + FormatLongTimeoutScore(2) + FormatLongTimeoutScore(3));
