@@ -9,3 +9,6 @@ Found by a model testing `ingest`.
 **Fix.** A cursor [fails on any other broker or connection](ingest-broker-requests.md#not-skipping), and the mark is checked again. Each leader change costs the partition the retry delay of 0.5 s, its checks and its prefetched messages.
 
 **Test.** `test_new_leader_must_have_the_learned_messages` and `test_truncation_after_a_repeated_disconnect_is_found`.
+
+**Still open.** If the leadership moves away and back between two fetches, the client gets the same responses as from an intact log. Checking the last batch's mark before each batch misses a truncation between that mark and the fetch position.
+Only reading every message twice, or the leader epochs of a later librdkafka, would show it. Neither was built. `test_unclean_election_that_returns_to_the_same_broker_is_found` is an expected failure.

@@ -64,9 +64,12 @@ class FirstBatchIsolation {
   absl::flat_hash_map<std::string, bool> has_first_batch_;  // By producer.
 };
 
-// `neurocut ingest` replays the undone offsets of kafka:STREAM:P as the producer kafka:STREAM:P:G.
+// `neurocut ingest` replays the undone offsets of kafka:STREAM:P as the producer kafka:STREAM:P:G,
+// and commits a skip as kafka:STREAM:P:skipped.
 std::string StripReplaySuffix(const std::string& producer_id) {
-  const size_t offset = producer_id.find_last_not_of("0123456789");
+  const size_t offset = producer_id.ends_with(":skipped")
+                            ? producer_id.rfind(':')
+                            : producer_id.find_last_not_of("0123456789");
   const bool is_replay = producer_id.starts_with("kafka:") && producer_id[offset] == ':' &&
                          std::ranges::count(producer_id, ':') == 3;
   return is_replay ? producer_id.substr(0, offset) : producer_id;

@@ -77,7 +77,7 @@ std::deque<Segment> MarkSkippedSegments(const PartitionPlan& plan, int32_t parti
   const bool skips_undone = options.rollback_decision && !options.rollback_decision->is_replay;
   std::deque<Segment> segments;
   for (const Segment& segment : plan.segments) {
-    const OffsetRanges kept = segment.generation > 0 && skips_undone
+    const OffsetRanges kept = segment.is_skipped || (segment.generation > 0 && skips_undone)
                                   ? OffsetRanges()
                                   : SubtractRanges({segment.offsets}, skipped);
     std::vector<Segment> parts;

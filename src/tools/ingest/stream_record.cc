@@ -48,8 +48,13 @@ PartitionPlan PlanPartition(int64_t start_offset,
   OffsetRanges lacking = {{start_offset, kUnboundedOffset}};
   for (uint32_t generation = 0; generation < generations.size(); ++generation) {
     const ProducerDescription& producer = generations[generation];
-    for (const OffsetRange range : SubtractRanges(lacking, ConvertRanges(producer.ranges))) {
+    const OffsetRanges unclaimed = SubtractRanges(lacking, ConvertRanges(producer.ranges));
+    for (const OffsetRange range : SubtractRanges(unclaimed, skipped_offsets)) {
       plan.segments.push_back({range, generation});
+    }
+    // A recorded skip holds, although its process has ended before it claimed the offsets.
+    for (const OffsetRange range : IntersectRanges(unclaimed, skipped_offsets)) {
+      plan.segments.push_back({range, generation, /*is_skipped=*/true});
     }
     OffsetRanges undone = ConvertRanges(producer.undone_ranges);
     for (const OffsetRange range : ConvertRanges(producer.possibly_undone_ranges)) {
@@ -247,10 +252,8 @@ StatusOr<PartitionPlan> StreamRecord::FetchPlan(int32_t partition_index) {
     const std::string producer_id = GetProducerId(partition_index, generations.size());
     ASSIGN_OR_RETURN(generations.emplace_back(), FetchProducer(producer_id));
   } while (HasUndoneRanges(generations.back()));
-  ProducerDescription skipped;
-  if (generations.size() > 1) {
-    ASSIGN_OR_RETURN(skipped, FetchProducer(GetProducerId(partition_index, 0) + ":skipped"));
-  }
+  ASSIGN_OR_RETURN(const ProducerDescription skipped,
+                   FetchProducer(GetProducerId(partition_index, 0) + ":skipped"));
   return PlanPartition(start.ranges.empty() ? 0 : ConvertRanges(start.ranges).front().end,
                        generations, ConvertRanges(skipped.ranges));
 }

@@ -9,9 +9,13 @@ import pytest
 from harness.kafka_broker import Partition, ScriptedBroker
 from harness.kafka_cluster import NOT_LEADER_OR_FOLLOWER, REQUEST_KEYS, ScriptedCluster
 from harness.kafka_protocol import encode_value
-from harness.processes import run_neurocut, wait_until
+from harness.processes import TIMEOUT_SECONDS, run_neurocut, wait_until
 
 OLD_TIMESTAMP = 1_700_000_000
+
+
+class SkippedMessagesError(Exception):
+    pass
 
 
 def find_skip_option(output):
@@ -53,6 +57,25 @@ def test_new_leader_must_have_the_learned_messages(create_stream, is_truncated):
     else:
         stream.wait_for_applied_rows(230)
     stream.check_model()
+
+
+@pytest.mark.xfail(strict=True, raises=SkippedMessagesError, reason="there are no leader epochs")
+def test_unclean_election_that_returns_to_the_same_broker_is_found(stream):
+    """Between two fetches, the leadership has moved away and back, and the log has changed."""
+    (partition,) = stream.broker.create_topic("payments")
+    for row_count in 100, 50:
+        partition.append_values(stream.rows.create_rows(row_count))
+    ingest = stream.start_ingest()
+    stream.wait_for_applied_rows(150)
+    replica = copy_batches(partition, 1)
+    replica.append_values(stream.rows.create_rows(80, is_expected=False))
+    stream.broker.topics["payments"][0] = replica
+    wait_until(
+        lambda: ingest.process.poll() is not None or stream.fetch_ranges()[0][1] > 149,
+        "ingest exits or reads on",
+    )
+    if ingest.process.poll() is None:
+        raise SkippedMessagesError
 
 
 def test_truncation_after_a_repeated_disconnect_is_found(create_stream):
@@ -125,6 +148,21 @@ def test_skip_option_applies_only_to_its_stream(stream):
     stream.check_model()
 
 
+def test_skip_that_was_recorded_but_not_claimed_holds_without_the_option(stream):
+    """Builds the state after a kill between the two batches of a skip."""
+    (partition,) = stream.broker.create_topic("payments")
+    stream.run_ingest()
+    partition.append_values(stream.rows.create_rows(5, is_expected=False))
+    partition.append_values(stream.rows.create_rows(5))
+    skip = {"producer_id": "kafka:payments:0:skipped", "sequence": 0, "last_sequence": 4}
+    stream.cluster.get_gateway().train_batch(skip)
+    assert "Learned 5 rows" in stream.run_ingest()
+    stream.check_model()
+    stream.cluster.run_client("rollback", to_version=0)
+    version = re.search(r"--replay-undone (\d+)", stream.run_ingest(exit_status=1))[1]
+    assert "Learned 5 rows" in stream.run_ingest(replay_undone=version)
+
+
 @pytest.mark.parametrize(("learned_count", "first_claimed"), [(0, 0), (10, 10), (10, 15)])
 def test_offsets_of_another_client_stop_ingest(stream, learned_count, first_claimed):
     (partition,) = stream.broker.create_topic("payments")
@@ -156,7 +194,7 @@ def test_offsets_of_another_client_after_deleted_offsets_stop_ingest(stream):
     assert find_skip_option(stream.run_ingest(exit_status=1)) == "payments:0:10-14"
 
 
-@pytest.mark.xfail(strict=True, reason="the next pipelined batch replaces the read mark")
+@pytest.mark.xfail(strict=True, raises=SkippedMessagesError, reason="a later batch hides it")
 def test_short_claim_ahead_of_a_busy_stream_is_noticed(stream):
     (partition,) = stream.broker.create_topic("payments")
     partition.append_values(stream.rows.create_rows(20_000))
@@ -177,8 +215,25 @@ def test_short_claim_ahead_of_a_busy_stream_is_noticed(stream):
             ),
             "ingest exits or passes the claim",
         )
-        assert ingest.process.poll() == 1
-        skip_arguments.append(f"--skip-offsets=payments:0:{offset}")
+        if ingest.process.poll() is None:
+            raise SkippedMessagesError
+        skip_arguments.append(f"--skip-offsets={find_skip_option(ingest.wait_for_exit(1))}")
+
+
+@pytest.mark.xfail(strict=True, raises=SkippedMessagesError, reason="there are no topic ids")
+def test_recreated_compacted_topic_with_the_same_key_is_found(stream):
+    def append_rows(keys):
+        (partition,) = stream.broker.create_topic("payments", cleanup_policy="compact")
+        rows = stream.rows.create_rows(len(keys))
+        records = [(key, encode_value(row), {}) for key, row in zip(keys, rows, strict=True)]
+        partition.append_records(records, OLD_TIMESTAMP)
+        return partition
+
+    append_rows([b"a", b"b", b"c"])
+    stream.run_ingest()
+    append_rows([b"a", b"x", b"c", b"a", b"c"]).compact_offsets({0, 2})
+    if stream.start_ingest(until_end=True).process.wait(TIMEOUT_SECONDS) == 0:
+        raise SkippedMessagesError
 
 
 def test_compacted_message_needs_a_later_one_with_its_key(stream):

@@ -67,7 +67,6 @@ def test_replay_learns_the_rows_from_before_a_later_start_time(stream):
     stream.check_model()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a skip is recorded before its claim")
 def test_replay_learns_the_offsets_of_a_skip_that_was_never_applied(stream):
     (partition,) = stream.broker.create_topic("payments")
     partition.append_values(stream.rows.create_rows(10))
