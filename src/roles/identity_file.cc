@@ -69,6 +69,12 @@ StatusOr<RandomAccessFile> CreateIdentityFile(const fs::path& path, size_t paddi
   return file;
 }
 
+std::string FormatForeignIdentity() {
+  std::string bytes;
+  AppendValue(bytes, FileIdentity{.birth_time_ns = 1});
+  return consensus::AppendChecksum(std::move(bytes));
+}
+
 wire::DirectoryOrigin ReadIdentityFile(const fs::path& path) {
   return CompareIdentities(path).value_or(wire::UNKNOWN_ORIGIN);
 }

@@ -21,6 +21,8 @@ StatusOr<FileIdentity> GetFileIdentity(const std::filesystem::path& path);
 // Requires that `path` does not exist. It does not sync the file.
 StatusOr<RandomAccessFile> CreateIdentityFile(const std::filesystem::path& path,
                                               size_t padding_size = 0);
+// The content of an identity file that counts as a copy wherever birth times exist.
+std::string FormatForeignIdentity();
 // The origin is unknown if the file is missing, damaged or unreadable, or if the file system has
 // neither birth times nor generation numbers.
 wire::DirectoryOrigin ReadIdentityFile(const std::filesystem::path& path);

@@ -1,12 +1,20 @@
 #include "roles/origin_file.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
+#include <utility>
 
+#include "base/notes.h"
 #include "base/replace_file.h"
 #include "roles/data_directory.h"
 #include "roles/identity_file.h"
+#include "storage/block_file.h"
+#include "storage/log_files.h"
+#include "transport/posix_directory.h"
 
 namespace neurocut::roles {
 namespace {
@@ -33,9 +41,37 @@ Status ReplaceOriginFile(const fs::path& data_directory) {
   return SyncPath(path.parent_path());
 }
 
+// Releases before log format 5 wrote no origin file, but began a log file at each start. A copy
+// that keeps modification times gives that file one from before its birth.
+wire::DirectoryOrigin InferOriginFromLog(const fs::path& log_directory) {
+  constexpr uint32_t kLastFormatWithoutOrigin = 4;
+  if (!PathExists(log_directory)) return wire::UNKNOWN_ORIGIN;
+  const auto directory = transport::OpenPosixDirectory(log_directory);
+  if (!directory.ok()) return wire::UNKNOWN_ORIGIN;
+  std::string newest_name;
+  for (const std::string& name : (*directory)->ListFiles().value_or(std::vector<std::string>())) {
+    if (name.starts_with(storage::kLogPrefix)) newest_name = std::max(newest_name, name);
+  }
+  struct statx times{};
+  if (newest_name.empty() ||
+      !storage::CheckFileHeader(**directory, newest_name, kLastFormatWithoutOrigin).ok() ||
+      statx(AT_FDCWD, (log_directory / newest_name).c_str(), 0, STATX_BTIME | STATX_MTIME,
+            &times) != 0 ||
+      (times.stx_mask & STATX_BTIME) == 0) {
+    return wire::UNKNOWN_ORIGIN;
+  }
+  return std::pair(times.stx_mtime.tv_sec, times.stx_mtime.tv_nsec) <
+                 std::pair(times.stx_btime.tv_sec, times.stx_btime.tv_nsec)
+             ? wire::COPIED_DIRECTORY
+             : wire::ORIGINAL_DIRECTORY;
+}
+
 }  // namespace
 
 wire::DirectoryOrigin OriginFile::ReadOrigin(const fs::path& data_directory) {
+  if (!PathExists(GetOriginPath(data_directory))) {
+    return InferOriginFromLog(data_directory / kLogDirectoryName);
+  }
   return OriginMarkers::HasCopiedMarker(data_directory / kLogDirectoryName)
              ? wire::COPIED_DIRECTORY
              : ReadIdentityFile(GetOriginPath(data_directory));
@@ -54,7 +90,15 @@ Status OriginFile::RenewOrigin(const fs::path& data_directory) {
 OriginFile::OriginFile(fs::path data_directory)
     : data_directory_(std::move(data_directory)),
       origin_(ReadOrigin(data_directory_)),
-      markers_(data_directory_ / kLogDirectoryName) {}
+      markers_(data_directory_ / kLogDirectoryName) {
+  const fs::path path = GetOriginPath(data_directory_);
+  if (origin_ == wire::UNKNOWN_ORIGIN || PathExists(path)) return;
+  // This process's first append hides what InferOriginFromLog has found.
+  const Status status = origin_ == wire::ORIGINAL_DIRECTORY
+                            ? ReplaceOriginFile(data_directory_)
+                            : ReplaceFile(path, FormatForeignIdentity());
+  if (!status.ok()) PrintNote(GetMessage(status));
+}
 
 void OriginFile::WriteIfDue(runtime::Environment& environment, uint64_t head_version) {
   // A swap that has yet to start precedes this record's append too.

@@ -20,8 +20,9 @@ namespace neurocut::roles {
 // OriginMarkers cover the commits since the last write.
 class OriginFile {
  public:
-  // Blocks. The origin is unknown if the file is missing, damaged or unreadable, or if the file
-  // system has neither birth times nor generation numbers.
+  // Blocks. The origin is unknown if the file is damaged or unreadable, if the file system has
+  // neither birth times nor generation numbers, or if the file is missing and the log is not that
+  // of a release which wrote none.
   static wire::DirectoryOrigin ReadOrigin(const std::filesystem::path& data_directory);
   // Blocks. Declares that `data_directory` is the original. A failure keeps the old file.
   static Status WriteOrigin(const std::filesystem::path& data_directory);

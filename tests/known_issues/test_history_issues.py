@@ -2,10 +2,8 @@
 
 import shutil
 
-from harness.cluster import Cluster
 from harness.machines import MachineCluster, OldMachines
 from harness.processes import run_neurocut
-from harness.stored import extract_stored_files
 from harness.workload import make_batch
 from known_issue import check_promise, is_scoring, known_issue, poll_condition
 
@@ -25,22 +23,6 @@ def check_batch_is_kept(gateway, batch, cluster_id):
             or any(item["first"] <= sequence <= item["last"] for item in ranges),
             f"sequence {sequence} was acknowledged, but cluster {cluster_id} has {ranges}",
         )
-
-
-def test_restored_backup_of_e6a0ecc_reuses_no_version(resources, tmp_path):
-    directory = tmp_path / "stored"
-    cluster = Cluster(directory / "generated")
-    resources.callback(cluster.stop)
-    extract_stored_files("e6a0ecc.tar.xz", directory)
-    cluster.start()
-    batch = {"producer_id": "after-upgrade", "sequence": 0, "last_sequence": 1}
-    cluster.get_gateway().train_batch(batch)
-    cluster_id = cluster.get_gateway().get_status()["cluster_id"]
-    cluster.stop()
-    shutil.rmtree(directory)
-    extract_stored_files("e6a0ecc.tar.xz", directory)
-    cluster.start()
-    check_batch_is_kept(cluster.get_gateway(), batch, cluster_id)
 
 
 def test_replaced_machines_acknowledge_no_batch(configure_cluster, resources, tmp_path):

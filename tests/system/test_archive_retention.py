@@ -2,11 +2,10 @@
 
 import itertools
 import shutil
-import tarfile
-from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.processes import wait_until
+from harness.stored import extract_stored_files
 from harness.workload import make_batch
 from test_archive import AuditedCluster
 
@@ -67,8 +66,7 @@ def test_an_omitted_option_keeps_the_limit(start_cluster, tmp_path):
 
 
 def test_an_omitted_option_keeps_the_limit_of_an_earlier_release(manage_cluster, tmp_path):
-    with tarfile.open(Path(__file__).parent / "stored/audit/d6211c7.tar.xz") as stored:
-        stored.extractall(tmp_path)
+    extract_stored_files("audit/d6211c7.tar.xz", tmp_path)
     cluster = manage_cluster(Cluster(tmp_path / "frozen/cluster"))
     cluster.start()
     AuditedCluster(cluster, tmp_path / "frozen").update_archive()

@@ -3,8 +3,6 @@
 import re
 import shutil
 import subprocess
-import tarfile
-from pathlib import Path
 
 import pytest
 from harness.admin import send_admin_action
@@ -16,6 +14,7 @@ from harness.processes import (
     run_neurocut,
     wait_until,
 )
+from harness.stored import extract_stored_files
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS
 from test_archive import AuditedCluster
 from test_network_directories import network  # noqa: F401
@@ -79,8 +78,7 @@ def test_snapshots_reproduce_scores_in_every_state_of_the_guards(start_cluster, 
 def test_snapshots_without_a_checksum_are_compared_with_the_manifest(
     manage_cluster, tmp_path, name
 ):
-    with tarfile.open(Path(__file__).parent / "stored/audit/d6211c7.tar.xz") as stored:
-        stored.extractall(tmp_path)
+    extract_stored_files("audit/d6211c7.tar.xz", tmp_path)
     audited = AuditedCluster(None, tmp_path / name)
     snapshot = list_snapshots(audited.archive)[-1]
     if name == "unfrozen":  # Its manifest gets the model in the first run of a later release.

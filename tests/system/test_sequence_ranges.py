@@ -3,13 +3,12 @@
 import csv
 import io
 import json
-import tarfile
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.processes import run_neurocut
+from harness.stored import extract_stored_files
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 
 MAX_SEQUENCE = 2**63 - 1
@@ -138,8 +137,7 @@ def test_rolled_back_ranges_are_exact_after_restarts_and_exports(start_cluster, 
 
 def test_release_data_is_not_guessed(tmp_path, start_cluster, manage_cluster):
     for name in "rollback/d6211c7", "e6a0ecc":
-        with tarfile.open(Path(__file__).parent / f"stored/{name}.tar.xz") as archive:
-            archive.extractall(tmp_path / name)
+        extract_stored_files(f"{name}.tar.xz", tmp_path / name)
     gateway = start_cluster(model=tmp_path / "rollback/d6211c7/export", servers=1).get_gateway()
     gateway.train_batch(make_range(1, 9, producer_id="ledger"))
     assert fetch_ranges(gateway, "rolled_back_ranges", "ledger") == []

@@ -4,21 +4,17 @@ Those releases stored no ids, so `neurocut train` needs one statement about thei
 """
 
 import json
-import tarfile
-from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
+from harness.stored import extract_stored_files
 from harness.tables import make_table
 from test_train_once import COLUMNS, Trainer
-
-STORED_DIRECTORY = Path(__file__).parent / "stored/files"
 
 
 @pytest.fixture(params=["69dee94", "d6211c7", "d6211c7-resized", "e6a0ecc"])
 def trainer(request, tmp_path, manage_cluster):
-    with tarfile.open(STORED_DIRECTORY / f"{request.param}.tar.xz") as archive:
-        archive.extractall(tmp_path)
+    extract_stored_files(f"files/{request.param}.tar.xz", tmp_path)
     cluster = manage_cluster(Cluster(tmp_path / "data"))
     cluster.start()
     return Trainer(cluster, tmp_path)

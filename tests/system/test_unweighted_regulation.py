@@ -1,11 +1,10 @@
 """Models with version 1 of the defaults, whose stored steps counted every row as complete."""
 
 import json
-import tarfile
-from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.processes import run_neurocut
+from harness.stored import extract_stored_files
 from test_archive import AuditedCluster
 from test_regulation import MODEL, send_complete_rows, train_partial_rows
 
@@ -19,8 +18,7 @@ def test_partial_rows_do_not_get_complete_rows_refused(start_cluster, tmp_path):
 
 def test_stored_unweighted_steps_are_replayed_before_weighted_ones(manage_cluster, tmp_path):
     """store_unweighted_steps.py wrote the archive. Never replace it."""
-    with tarfile.open(Path(__file__).parent / "stored/regulation/e6a0ecc.tar.xz") as stored:
-        stored.extractall(tmp_path)
+    extract_stored_files("regulation/e6a0ecc.tar.xz", tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
     run_neurocut("verify", tmp_path / "history", threads=1)
     audited = AuditedCluster(None, tmp_path)

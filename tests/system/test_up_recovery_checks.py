@@ -3,12 +3,11 @@
 import contextlib
 import shutil
 import subprocess
-import tarfile
-from pathlib import Path
 
 import pytest
 from harness.cluster import Cluster
 from harness.processes import get_error_output, run_neurocut, wait_until
+from harness.stored import extract_stored_files
 from harness.workload import PAYMENT_MODEL, make_batch
 
 
@@ -105,8 +104,7 @@ def test_resize_that_an_earlier_release_committed_is_finished(start_cluster):
 
 @pytest.fixture
 def unstarted_cluster(manage_cluster, tmp_path):
-    with tarfile.open(Path(__file__).parent / "stored/files/d6211c7-resized.tar.xz") as stored:
-        stored.extractall(tmp_path)
+    extract_stored_files("files/d6211c7-resized.tar.xz", tmp_path)
     cluster = manage_cluster(Cluster(tmp_path / "data"))
     # Nothing was trained after this resize, so this is the state just before its nodes started.
     (cluster.directory / "nodes").rename(tmp_path / "stored-nodes")

@@ -8,11 +8,13 @@ import re
 import shutil
 import signal
 import subprocess
+import tarfile
 
 import pytest
 from harness.cluster import Cluster
 from harness.machines import MachineCluster, OldMachines
-from harness.processes import get_error_output, is_stopped, run_neurocut, wait_until
+from harness.processes import build_command, get_error_output, is_stopped, run_neurocut, wait_until
+from harness.stored import STORED_DIRECTORY
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 from test_lost_commits import (
     LOSS_MESSAGE,
@@ -140,6 +142,44 @@ def test_restore_in_place_after_a_crash_is_refused(create_scenario, tmp_path, re
     restore_backup(backup, data_directory)
     cluster.start_nodes(*cluster.nodes)
     check_stop(cluster, COPY_MESSAGE)
+
+
+def extract_backup_of_e6a0ecc(directory):
+    with tarfile.open(STORED_DIRECTORY / "e6a0ecc.tar.xz") as archive:
+        archive.extractall(directory)
+    return directory / "generated"
+
+
+@pytest.mark.parametrize("restored_count", [0, 1])
+def test_directory_of_e6a0ecc_upgrades_without_a_statement(
+    manage_cluster, tmp_path, restored_count
+):
+    cluster = manage_cluster(Cluster(extract_backup_of_e6a0ecc(tmp_path)))
+    # An original was written after its birth.
+    for directory in sorted(cluster.directory.glob("nodes/*/log"))[restored_count:]:
+        max(directory.glob("log-*")).touch()
+    cluster.start()
+    assert get_cluster_id(cluster) == cluster.read_config()["cluster_id"]
+
+
+def test_restored_backup_of_e6a0ecc_reuses_no_version(manage_cluster, tmp_path):
+    cluster = manage_cluster(Cluster(extract_backup_of_e6a0ecc(tmp_path)))
+    assert COPY_MESSAGE in cluster.start(check=False).stderr
+
+    # A controller that has started may append to its log, and must remember the copy.
+    for directory in cluster.directory.glob("nodes/controller-*"):
+        options = {"cluster": cluster.directory / "cluster/cluster.toml", "data_dir": directory}
+        with subprocess.Popen(build_command("node", name=directory.name, **options)) as process:
+            try:
+                wait_until((directory / "log/origin").exists, "the controller has started")
+            finally:
+                process.kill()
+        max(directory.glob("log/log-*")).touch()
+    assert COPY_MESSAGE in cluster.start(check=False).stderr
+
+    old_id = cluster.read_config()["cluster_id"]
+    cluster.start(accept_lost_commits=old_id)
+    assert get_cluster_id(cluster) != old_id
 
 
 def add_node(cluster, host_index, role):

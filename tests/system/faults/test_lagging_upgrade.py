@@ -3,18 +3,17 @@
 import itertools
 import json
 import shutil
-import tarfile
 
 import pytest
 from harness.cluster import Cluster
 from harness.processes import wait_until
+from harness.stored import extract_stored_files
 from test_stored_formats import FIRST_RELEASE_ARCHIVE, check_model
 
 
 @pytest.fixture
 def cluster(manage_cluster, tmp_path):
-    with tarfile.open(FIRST_RELEASE_ARCHIVE) as archive:
-        archive.extractall(tmp_path / "stored")
+    extract_stored_files(FIRST_RELEASE_ARCHIVE.name, tmp_path / "stored")
     return manage_cluster(Cluster(tmp_path / "stored/generated"))
 
 

@@ -9,10 +9,10 @@ STORED_DIRECTORY = Path(__file__).parents[1] / "stored"
 
 
 def extract_stored_files(name, directory):
-    """An extracted cluster is a copy, so this confirms the move if its release can detect one."""
+    """An extracted cluster is a copy, so this confirms the move."""
     with tarfile.open(STORED_DIRECTORY / name) as archive:
         archive.extractall(directory)
         paths = [directory / member for member in archive.getnames()]
     for path in paths:
-        if path.match("nodes/controller-0/log/origin"):
-            run_neurocut("confirm-move", data_dir=path.parents[3])
+        if path.match("nodes/controller-0/log"):
+            run_neurocut("confirm-move", data_dir=path.parents[2])
