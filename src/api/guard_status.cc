@@ -34,6 +34,7 @@ nlohmann::ordered_json DescribeGuards(const wire::GuardReport& report) {
           {"feed_interval_rows", report.feed_interval_rows()},
           {"feed_available_rows", report.feed_available_rows()},
           {"feed_max_common_run", report.feed_max_common_run()},
+          {"feed_max_weight", report.feed_max_weight()},
           {"feed_has_backlog", report.feed_has_backlog()},
           {"feed_lowers_weights", report.feed_lowers_weights()},
           {"feed_discounted_rows", report.feed_discounted_rows()},

@@ -26,8 +26,10 @@ constexpr double kMaxCreditRows = kRareLabelRunLimit;
 // During a backlog, a batch with so few rarer rows may be the live traffic of another producer.
 constexpr uint64_t kMaxLiveBatchRows = 2;
 
-// A batch with this many rarer rows halves longest_run_rows.
-constexpr double kRunHalvingRows = 2000;
+// A batch with this many times longest_run_rows halves it.
+constexpr double kRunHalvingRuns = 200;
+// The number of rarer rows that mean_weight and max_weight remember.
+constexpr double kMaxWeighedRows = 2000;
 // With fewer rarer rows, neither their mean weight nor the longest run between them is known.
 constexpr double kMinWeighedRows = 50;
 
@@ -84,13 +86,20 @@ bool FeedBalance::IsClassWeightedWave(bool rare_label, LabelRowCounts row_counts
          static_cast<double>(weight_sums[rare_label]) <= max_rare_rows * mean_weight;
 }
 
+double FeedBalance::GetKnownMaxWeight() const {
+  return weighed_rows >= kMinWeighedRows ? max_weight : 0;
+}
+
 void FeedBalance::AddRows(const FeedLimit& limit, LabelRowCounts row_counts, bool is_complete) {
-  if (limit.burst_rows == 0) {
-    *this = {};
-    return;
-  }
   const auto rare_rows = static_cast<double>(row_counts[limit.label]);
   const auto common_rows = static_cast<double>(row_counts[!limit.label]);
+  if (longest_run_rows > 0) {
+    longest_run_rows /= 1 + common_rows / (kRunHalvingRuns * longest_run_rows);
+  }
+  if (limit.burst_rows == 0) {
+    *this = {.longest_run_rows = longest_run_rows, .key_field_mask = key_field_mask};
+    return;
+  }
   const double usual_rows = limit.GetUsualOdds() * common_rows;
   const double added_rows = limit.CountSurplusRows(row_counts);
   if (added_rows > 0) {
@@ -107,14 +116,15 @@ void FeedBalance::AddRows(const FeedLimit& limit, LabelRowCounts row_counts, boo
                             : std::clamp(credit_rows + kCreditMargin * usual_rows - rare_rows, 0.0,
                                          kMaxCreditRows) /
                                   (1 + rare_rows / kCreditHalvingRows);
-  longest_run_rows /= 1 + rare_rows / kRunHalvingRows;
 }
 
-void FeedBalance::AddRareWeights(uint64_t row_count, uint64_t weight_sum) {
+void FeedBalance::AddRareWeights(uint64_t row_count, uint64_t weight_sum, double max_row_weight) {
   if (row_count == 0) return;
   const double total_rows = weighed_rows + static_cast<double>(row_count);
   mean_weight = (mean_weight * weighed_rows + static_cast<double>(weight_sum)) / total_rows;
-  weighed_rows = std::min(total_rows, kRunHalvingRows);
+  weighed_rows = std::min(total_rows, kMaxWeighedRows);
+  max_weight = std::max({max_weight / (1 + static_cast<double>(row_count) / kMaxWeighedRows),
+                         mean_weight, max_row_weight});
 }
 
 void FeedBalance::AddCommonRun(uint64_t row_count) {

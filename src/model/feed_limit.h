@@ -43,14 +43,19 @@ struct FeedBalance {
   double surplus_rows = 0;
   // The rows of the rarer label that the latest common rows have lacked, and that may come late.
   double credit_rows = 0;
-  double recent_rows = 0;       // A decaying count of the rarer label's rows.
-  double longest_run_rows = 0;  // Of the common label's runs that have ended. It decays.
+  double recent_rows = 0;  // A decaying count of the rarer label's rows.
+  // Of the common label's runs that have ended. It decays with that label's rows, so an attack does
+  // not erase it.
+  double longest_run_rows = 0;
   // Set once surplus_rows is over half its limit, until it is repaid at the usual odds. Otherwise a
   // few common rows from other producers would let a refused backlog continue.
   bool has_backlog = false;
   // The mean weight of about the last weighed_rows rows of the rarer label.
   double weighed_rows = 0;
   double mean_weight = 0;
+  double max_weight = 0;  // Of the rarer label's rows. It decays.
+  // The fields that have had many values in the common label's rows. See api/key_field_tracker.h.
+  uint64_t key_field_mask = 0;
 
   // The largest surplus that the next batch may have.
   double CountAvailableRows(const FeedLimit& limit) const;
@@ -65,9 +70,12 @@ struct FeedBalance {
   // count and by weight, once the usual weight of the rarer label, its class weight, is taken out.
   bool IsClassWeightedWave(bool rare_label, LabelRowCounts row_counts,
                            LabelRowCounts weight_sums) const;
-  // Rows that are known to be complete add no surplus.
+  // Returns max_weight, or 0 if too few rows have been weighed.
+  double GetKnownMaxWeight() const;
+  // Rows that are known to be complete add no surplus. Without a limit, only longest_run_rows and
+  // key_field_mask are kept, for a limit that is derived or set later.
   void AddRows(const FeedLimit& limit, LabelRowCounts row_counts, bool is_complete = false);
-  void AddRareWeights(uint64_t row_count, uint64_t weight_sum);
+  void AddRareWeights(uint64_t row_count, uint64_t weight_sum, double max_row_weight);
   void AddCommonRun(uint64_t row_count);
   bool operator==(const FeedBalance&) const = default;
 };

@@ -35,7 +35,10 @@ FeedBalance ReadFeedBalance(TomlReader& reader) {
           .longest_run_rows = read_rows("guards.feed_longest_run_rows", 0),
           .has_backlog = reader.ReadBoolean("guards.feed_has_backlog").value_or(false),
           .weighed_rows = read_rows("guards.feed_weighed_rows", 0),
-          .mean_weight = read_rows("guards.feed_mean_weight", 0)};
+          .mean_weight = read_rows("guards.feed_mean_weight", 0),
+          .max_weight = read_rows("guards.feed_max_weight", 0),
+          .key_field_mask = static_cast<uint64_t>(
+              reader.ReadInteger("guards.feed_key_field_mask", 0, INT64_MAX).value_or(0))};
 }
 
 }  // namespace
@@ -99,9 +102,11 @@ std::string FormatGuardSettings(const GuardSettings& guards) {
     text += fmt::format(
         "feed_surplus_rows = {}\nfeed_credit_rows = {}\nfeed_recent_rows = {}\n"
         "feed_longest_run_rows = {}\nfeed_has_backlog = {}\n"
-        "feed_weighed_rows = {}\nfeed_mean_weight = {}\n",
+        "feed_weighed_rows = {}\nfeed_mean_weight = {}\nfeed_max_weight = {}\n"
+        "feed_key_field_mask = {}\n",
         balance.surplus_rows, balance.credit_rows, balance.recent_rows, balance.longest_run_rows,
-        balance.has_backlog, balance.weighed_rows, balance.mean_weight);
+        balance.has_backlog, balance.weighed_rows, balance.mean_weight, balance.max_weight,
+        balance.key_field_mask);
   }
   return text.empty() ? text : "\n[guards]\n" + text;
 }

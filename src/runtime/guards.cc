@@ -13,8 +13,8 @@ constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 // Limits are derived once this many positive rows are learned, at up to this base rate.
 constexpr double kMinLearnedPositiveRows = 100;
 constexpr double kMaxLearnedBaseRate = 0.1;
-// An attack raises the base rate, and its end must not exceed the derived limit.
-constexpr uint64_t kMinDerivedNegativeRun = 20'000;
+// A model that began during an attack has not seen the usual runs.
+constexpr double kMinDerivedNegativeRun = 20'000;
 
 // The learned negative rows for each positive one, without the present run.
 std::optional<double> FindLearnedRowRatio(const model::ModelSettings& settings,
@@ -98,7 +98,9 @@ model::FeedBalance ReadFeedBalance(const wire::FeedBalance& message) {
           .longest_run_rows = message.longest_run_rows(),
           .has_backlog = message.has_backlog(),
           .weighed_rows = message.weighed_rows(),
-          .mean_weight = message.mean_weight()};
+          .mean_weight = message.mean_weight(),
+          .max_weight = message.max_weight(),
+          .key_field_mask = message.key_field_mask()};
 }
 
 void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance) {
@@ -111,6 +113,8 @@ void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance) {
   message.set_has_backlog(balance.has_backlog);
   message.set_weighed_rows(balance.weighed_rows);
   message.set_mean_weight(balance.mean_weight);
+  message.set_max_weight(balance.max_weight);
+  message.set_key_field_mask(balance.key_field_mask);
 }
 
 model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message) {
@@ -156,8 +160,11 @@ model::LabelRunLimits GetRunLimits(const model::ModelSettings& settings,
   if (!row_ratio || HasLimits(settings.guards) || record.has_guards()) {
     return GetConfiguredRunLimits(settings.guards, record);
   }
-  return {std::max(kMinDerivedNegativeRun,
-                   static_cast<uint64_t>(model::kRareLabelRunLimit * *row_ratio)),
+  // An attack raises the base rate, but the runs before it still show the usual rate.
+  const double max_negative_run =
+      std::max({kMinDerivedNegativeRun, model::kRareLabelRunLimit * *row_ratio,
+                model::kLongestRunMargin * record.feed_balance().longest_run_rows()});
+  return {static_cast<uint64_t>(std::min<double>(max_negative_run, model::kMaxLabelRunLimit)),
           model::kRareLabelRunLimit};
 }
 
@@ -221,6 +228,7 @@ wire::GuardReport MakeGuardReport(const model::ModelSettings& model_settings,
   if (feed_limit.burst_rows != 0) {
     report.set_feed_available_rows(static_cast<uint64_t>(balance.CountAvailableRows(feed_limit)));
     report.set_feed_has_backlog(balance.has_backlog);
+    report.set_feed_max_weight(balance.GetKnownMaxWeight());
   }
   report.set_feed_max_common_run(
       balance.ComputeMaxCommonRun(feed_limit, limits[!feed_limit.label]));
@@ -247,8 +255,9 @@ model::GuardSettings ExportGuardSettings(const model::ModelSettings& model_setti
     if (IsFieldSuspended(settings, record, index++)) exported.suspended_fields.push_back(name);
   }
   // A release without cluster version 5 cannot read the balance.
-  const bool has_balance =
-      record.has_feed_balance() && GetClusterVersion(record) >= kClusterVersion5;
+  const bool has_balance = record.has_feed_balance() &&
+                           GetFeedLimit(model_settings, record).burst_rows != 0 &&
+                           GetClusterVersion(record) >= kClusterVersion5;
   if (has_balance) exported.initial_feed_balance = ReadFeedBalance(record.feed_balance());
   // The export of a model without stated or derived limits gets no [guards] table.
   if (has_balance || exported.run_limits != model::LabelRunLimits{}) {

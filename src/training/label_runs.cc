@@ -36,7 +36,8 @@ model::LabelRowCounts GetRowCounts(const model::FeedLimit& limit, const model::F
   if (surplus_rows > 0 && balance.IsClassWeightedWave(limit.label, label_counts, weight_sums)) {
     weight_sums[limit.label] -= static_cast<uint64_t>(std::ceil(surplus_rows));
   }
-  return model::CountFeedRows(limit, weight_sums, batch.header.row_count());
+  return model::CountFeedRows(limit, weight_sums, batch.header.row_count(),
+                              balance.GetKnownMaxWeight());
 }
 
 // Returns the run that `run` makes with the first rows of a batch.
@@ -69,6 +70,13 @@ wire::LabelRunSummary SummarizeLabels(std::string_view labels, std::span<const f
   summary.set_negative_row_count(row_counts[0]);
   summary.set_positive_row_count(row_counts[1]);
   summary.set_positive_label_count(labels.size() - std::ranges::count(labels, '\0'));
+  std::array<float, 2> max_weights{};
+  for (size_t index = 0; index < weights.size(); ++index) {
+    float& max_weight = max_weights[labels[index] != 0 ? 1 : 0];
+    max_weight = std::max(max_weight, weights[index]);
+  }
+  summary.set_max_negative_weight(max_weights[0]);
+  summary.set_max_positive_weight(max_weights[1]);
   return summary;
 }
 
@@ -87,10 +95,17 @@ bool LabelRunAdmission::IsNeverAdmitted(const LoggedBatch& batch) const {
   return !LabelRunAdmission(limits_, {}, feed_limit_, balance).CheckBatch(batch).ok();
 }
 
+bool LabelRunAdmission::IsExempt(const LoggedBatch& batch) const {
+  const wire::LabelRunSummary& runs = batch.label_runs;
+  const uint64_t key_field_mask = feed_balance_.key_field_mask | runs.diverse_field_mask();
+  return runs.is_complete() || (runs.shared_field_mask() & key_field_mask) != 0;
+}
+
 void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
   const wire::LabelRunSummary& runs = batch.label_runs;
   if (!batch.rejection.empty() || !runs.has_first_run()) return;
   const model::LabelRun joined_run = JoinFirstRun(run_, runs);
+  const bool is_exempt = IsExempt(batch);
   const bool is_checked = runs.is_complete() || batch.header.has_file_rows();
   // A run that still lasts may be a feed without the rarer label, so it is no evidence yet.
   if (runs.has_last_run() || joined_run.label == feed_limit_.label || runs.is_complete()) {
@@ -107,8 +122,11 @@ void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
   }
   const LabelSums rare_sums = GetLabelSums(batch, feed_limit_.label);
   const model::LabelRowCounts row_counts = GetRowCounts(feed_limit_, feed_balance_, batch);
-  feed_balance_.AddRareWeights(rare_sums.row_count, rare_sums.weight_sum);
-  feed_balance_.AddRows(feed_limit_, row_counts, runs.is_complete());
+  feed_balance_.AddRareWeights(
+      rare_sums.row_count, rare_sums.weight_sum,
+      feed_limit_.label ? runs.max_positive_weight() : runs.max_negative_weight());
+  feed_balance_.AddRows(feed_limit_, row_counts, is_exempt);
+  feed_balance_.key_field_mask |= runs.diverse_field_mask();
   // A file's wave may be of any size. Like a refused backlog, it must leave room for live frauds.
   if (batch.header.has_file_rows()) {
     const auto burst_rows =
@@ -117,8 +135,8 @@ void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
         std::min(feed_balance_.surplus_rows, kMaxFileSurplusShare * burst_rows);
   }
   run_ = runs.has_last_run() ? runtime::ReadLabelRun(runs.last_run()) : joined_run;
-  // Other producers must not be refused for a run that was declared to be real.
-  if (runs.is_complete()) run_ = {};
+  // Other producers must not be refused for a run that is known to be real.
+  if (is_exempt) run_ = {};
 }
 
 std::vector<size_t> LabelRunAdmission::FindExcessBatches(
@@ -138,7 +156,7 @@ std::vector<size_t> LabelRunAdmission::FindExcessBatches(
 
 Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
   const wire::LabelRunSummary& runs = batch.label_runs;
-  if (!runs.has_first_run() || runs.is_complete()) return OkStatus();
+  if (!runs.has_first_run() || IsExempt(batch)) return OkStatus();
   for (const model::LabelRun run :
        {JoinFirstRun(run_, runs), model::LabelRun{false, runs.longest_negative_run()},
         model::LabelRun{true, runs.longest_positive_run()}}) {

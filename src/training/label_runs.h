@@ -47,6 +47,9 @@ class LabelRunAdmission {
   std::vector<size_t> FindExcessBatches(std::span<const LoggedBatch> batches) const;
 
  private:
+  // Whether `batch` is declared complete, or is an attack on one key. A backlog has the frauds of
+  // many keys.
+  bool IsExempt(const LoggedBatch& batch) const;
   // For a run of rows like those of `batch`.
   uint64_t ComputeMaxCommonRun(const LoggedBatch& batch) const;
   bool ExceedsCommonRunLimit(uint64_t row_count, const LoggedBatch& batch) const;

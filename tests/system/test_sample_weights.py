@@ -82,12 +82,23 @@ def test_heavy_rows_do_not_bypass_the_feed_limit(start_cluster, tmp_path):
     cluster.run_client("train", path, label="fraud", weight_column="weight")
     gateway = cluster.get_gateway()
     assert gateway.fetch_json("/v1/guards")["feed_interval_rows"] > 100  # 4 frauds of 3%.
-    batch = make_batch(0, row_count=100) | {"labels": [1, 0] * 50}
-    response = gateway.send_until_decided("/v1/train", batch | {"weights": [1000, 1] * 50})
-    assert response.body["error"]["code"] == "label_run_exceeded"
+    for pair_count in 1, 50:
+        batch = make_batch(0, row_count=2 * pair_count) | {"labels": [1, 0] * pair_count}
+        weights = [1000, 1] * pair_count
+        response = gateway.send_until_decided("/v1/train", batch | {"weights": weights})
+        assert response.body["error"]["code"] == "label_run_exceeded"
     gateway.train_batch(batch | {"weights": [1, 10] * 50})
-    # One fraud with a large amount as its weight is no backlog.
-    gateway.train_batch(make_batch(1, row_count=2) | {"labels": [1, 0], "weights": [1000, 1]})
+
+
+def test_one_fraud_with_a_large_amount_as_its_weight_is_no_backlog(start_cluster, tmp_path):
+    rows = [row | {"weight": min(row["amount"], 1000)} for row in make_labelled_rows(1, 20_000)]
+    path, model_path = write_rows(tmp_path / "a.jsonl", rows), tmp_path / "model.toml"
+    model_path.write_text(run_neurocut("draft", path, label="fraud", weight_column="weight").stdout)
+    cluster = start_cluster(model=model_path, servers=1)
+    cluster.run_client("train", path, label="fraud", weight_column="weight")
+    gateway = cluster.get_gateway()
+    gateway.train_batch(make_batch(0, row_count=2) | {"labels": [1, 0], "weights": [1000, 1]})
+    assert not gateway.fetch_json("/v1/guards")["feed_has_backlog"]
 
 
 def test_sampled_stream_without_chargebacks_stops_as_early_as_a_whole_one(start_cluster, tmp_path):

@@ -5,6 +5,7 @@ import random
 import pytest
 from harness.feed_traffic import (
     add_times,
+    add_wave,
     count_false_declines,
     find_refusal,
     generate_backlog,
@@ -17,6 +18,15 @@ from harness.feed_traffic import (
 from harness.processes import run_neurocut
 
 HISTORY_ROW_COUNT = 10_000
+MODEL_WITHOUT_GUARDS = """
+[features]
+categorical = ["terminal", "channel"]
+numeric = ["amount"]
+
+[network]
+neurons = 5_000
+seed = 1
+"""
 
 
 @pytest.fixture
@@ -78,10 +88,51 @@ def test_backlog_file_with_times_does_not_multiply_false_declines(
     assert later_count == earlier_count
 
 
-def test_queue_consumers_that_declare_complete_rows_learn_an_attack_on_one_key(
+@pytest.mark.parametrize("arguments", [[], ["--assume-complete"]])
+def test_queue_consumers_learn_an_attack_on_one_key(start_cluster, tmp_path, generator, arguments):
+    history = generate_rows(generator, HISTORY_ROW_COUNT)
+    cluster = start_trained_cluster(start_cluster, tmp_path, history)
+    assert run_queue_consumers(cluster, tmp_path, generator, *arguments) == ""
+    assert cluster.get_gateway().get_model_state()[1] == HISTORY_ROW_COUNT + 8000
+
+
+def test_attack_on_one_terminal_passes_at_any_share_but_a_backlog_of_one_channel_does_not(
     start_cluster, tmp_path, generator
 ):
     history = generate_rows(generator, HISTORY_ROW_COUNT)
+    gateway = start_trained_cluster(start_cluster, tmp_path, history).get_gateway()
+    for share, batch_row_count in (0.7, 100), (0.95, 10), (1, 500):
+        rows = generate_rows(generator, 1000)
+        add_wave(generator, rows, share)
+        assert find_refusal(gateway, f"wave-{share}", rows, batch_row_count) is None
+    assert find_refusal(gateway, "live", generate_rows(generator, 5000), 100) is None
+    backlog = [row | {"channel": "web"} for row in generate_backlog(generator)]
+    assert find_refusal(gateway, "disputes", backlog, 100).startswith("at row 0,")
+
+
+def test_derived_limits_admit_the_usual_rate_after_an_attack(start_cluster, generator):
+    """The model has no [guards], and its usual traffic has one fraud in 8,000 rows."""
+    gateway = start_cluster(MODEL_WITHOUT_GUARDS).get_gateway()
+    usual_rows = [
+        row | {"fraud": int(index % 8000 == 7999)}
+        for index, row in enumerate(generate_rows(generator, 56_000))
+    ]
+    wave_rows = generate_rows(generator, 12_000)
+    add_wave(generator, wave_rows, 0.35)
+    assert find_refusal(gateway, "before", usual_rows + wave_rows, 500) is None
+    refusal = find_refusal(gateway, "after", usual_rows[:8000], 500)
+    assert refusal is None, refusal
+
+
+def test_sample_of_chargebacks_with_large_weights_is_refused(start_cluster, tmp_path, generator):
+    """20 chargebacks stand for 900."""
+    history = generate_rows(generator, HISTORY_ROW_COUNT)
     cluster = start_trained_cluster(start_cluster, tmp_path, history)
-    assert run_queue_consumers(cluster, tmp_path, generator, "--assume-complete") == ""
-    assert cluster.get_gateway().get_model_state()[1] == HISTORY_ROW_COUNT + 8000
+    rows = [row | {"weight": 45} for row in generate_rows(generator, 5000) if row["fraud"]][:20]
+    for batch_row_count in 20, 1:
+        refusal = find_refusal(cluster.get_gateway(), "disputes", rows, batch_row_count)
+        assert "like a backlog" in refusal
+    options = {"label": "fraud", "weight_column": "weight", "assume": "new", "check": False}
+    result = cluster.run_client("train", write_rows(tmp_path / "sample.jsonl", rows), **options)
+    assert "like a backlog" in result.stderr
+    assert cluster.get_gateway().get_model_state()[1] == HISTORY_ROW_COUNT

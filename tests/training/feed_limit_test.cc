@@ -30,6 +30,15 @@ LoggedBatch MakeBatch(size_t negative_count, size_t positive_count) {
   return MakeBatch(std::string(negative_count, 0).append(positive_count, 1));
 }
 
+LoggedBatch MakeWeightedBatch(size_t negative_count, size_t positive_count, float positive_weight) {
+  const std::string labels = std::string(negative_count, 0).append(positive_count, 1);
+  std::vector<float> weights(negative_count, 1);
+  weights.resize(labels.size(), positive_weight);
+  LoggedBatch batch = MakeBatch(labels);
+  batch.label_runs = SummarizeLabels(labels, weights);
+  return batch;
+}
+
 class FeedLimitTest : public testing::TestWithParam<uint64_t> {
  protected:
   FeedLimitTest() { EXPECT_EQ(SendEvents(20'000, 0.01, 100), OkStatus()); }
@@ -124,13 +133,35 @@ TEST_P(FeedLimitTest, RefusedRunDoesNotAdmitALongerOne) {
   }
 }
 
-TEST_P(FeedLimitTest, BacklogIsMeasuredInRowsWhateverTheirWeights) {
+TEST_P(FeedLimitTest, RowsThatOutweighAllLearnedFraudsCountAsSeveral) {
+  EXPECT_FALSE(SendBatch(MakeWeightedBatch(0, 20, 45)).ok());
+  EXPECT_FALSE(SendBatch(MakeWeightedBatch(1, 1, 1000)).ok());
+  EXPECT_FALSE(SendBatch(MakeWeightedBatch(200, 20, 45)).ok());
+  // A class weight begins.
+  EXPECT_EQ(SendBatch(MakeWeightedBatch(99, 1, 75)), OkStatus());
+  EXPECT_EQ(SendBatch(MakeWeightedBatch(0, 3, 75)), OkStatus());
+}
+
+TEST_P(FeedLimitTest, BacklogIsMeasuredInRowsIfTheirWeightsAreUsual) {
+  EXPECT_EQ(SendBatch(MakeWeightedBatch(1000, 1, 1000)), OkStatus());
   for (const size_t row_count : {1, 100}) {
-    LoggedBatch batch = MakeBatch(0, row_count);
-    batch.label_runs.set_positive_row_count(1000 * row_count);
-    EXPECT_EQ(SendBatch(batch).ok(), row_count == 1);
+    EXPECT_EQ(SendBatch(MakeWeightedBatch(0, row_count, 1000)).ok(), row_count == 1);
   }
   EXPECT_FALSE(admission_.feed_balance().has_backlog);
+}
+
+TEST_P(FeedLimitTest, FraudsOfOneValuePassOnlyInAFieldThatHasHadManyValues) {
+  LoggedBatch attack = MakeBatch(0, 1000);
+  attack.label_runs.set_shared_field_mask(0b011);
+  for (const uint64_t diverse_field_mask : {0b100, 0b010}) {
+    EXPECT_FALSE(SendBatch(attack).ok());
+    LoggedBatch batch = MakeBatch(99, 1);
+    batch.label_runs.set_diverse_field_mask(diverse_field_mask);
+    EXPECT_EQ(SendBatch(batch), OkStatus());
+  }
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(SendBatch(attack), OkStatus());
+  EXPECT_EQ(SendEvents(1000, 0.01, 1), OkStatus());
+  EXPECT_FALSE(SendBatch(MakeBatch(10, 90)).ok());
 }
 
 TEST_P(FeedLimitTest, BatchesOfFilesAddToTheSurplus) {

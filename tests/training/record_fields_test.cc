@@ -77,6 +77,9 @@ wire::Record MakeRecord() {
       }
     }
   }
+  // A base rate from which limits are derived.
+  record.set_output_bias(-4);
+  record.set_output_bias_square_sum(1e6);
   record.set_cluster_version(runtime::kClusterVersion5);
   return record;
 }
@@ -115,7 +118,10 @@ TEST(RecordFieldsTest, SnapshotHasItsFields) {
 
 TEST(RecordFieldsTest, ExportContinuesTheStateOfStatedAndOfDerivedLimits) {
   for (const std::string guards : {"", "[guards]\nmax_positive_run = 9\nfeed_burst_rows = 20"}) {
-    model::ModelFile file = model::ParseModelFile("network.layer_sizes = [8]\n" + guards).value();
+    model::ModelFile file =
+        model::ParseModelFile("network.layer_sizes = [8]\ntraining.base_rate_bias = true\n" +
+                              guards)
+            .value();
     file.settings.guards = runtime::ExportGuardSettings(file.settings, MakeRecord());
     file = model::ParseModelFile(model::FormatModelFile(file)).value();
     ExpectEqualGuardState(MakeFirstRecord(file.settings, 0), MakeRecord());

@@ -20,6 +20,8 @@ constexpr Duration kSettingsInterval = 1s;
 constexpr Duration kMaxLabelQueryWait = 50ms;
 // Slow gateways then still leave time for the group and the other partitions.
 constexpr Duration kMaxPlanningTime = 5s;
+// Each turn may add a batch. A turn for each row halves the throughput with 100 partitions.
+constexpr uint64_t kTurnsPerStep = 8;
 
 }  // namespace
 
@@ -147,23 +149,34 @@ Status IngestLoop::UpdateFeeds(TimePoint now) {
 }
 
 Status IngestLoop::BuildStep(TimePoint now) {
-  // Within one second the lowest partition goes first, so a busy stream needs few batches.
-  using Candidate = std::tuple<int64_t, int32_t, PartitionFeed*>;
+  // Within one event time, the partitions take turns in proportion to their lags. Otherwise a busy
+  // topic would be learned grouped by its key, and so perhaps by label.
+  using Candidate = std::tuple<int64_t, double, int32_t, PartitionFeed*>;
   std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
   bool is_awaiting_fetch = false;
   const auto add_candidate = [&](PartitionFeed& feed) -> Status {
     ASSIGN_OR_RETURN(const std::optional<int64_t> time, feed.PeekRowTime());
-    if (time) candidates.emplace(*time, feed.partition().index, &feed);
+    const int32_t index = feed.partition().index;
+    if (time) {
+      candidates.emplace(*time, *time == merge_time_ ? merge_progress_[index] : 0, index, &feed);
+    }
     is_awaiting_fetch |= !time && feed.IsAwaitingFetch(now);
     return OkStatus();
   };
   for (auto& [index, feed] : feeds_) RETURN_IF_ERROR(add_candidate(feed));
-  for (uint64_t count = ChooseStepRows(); count > 0 && !candidates.empty(); --count) {
+  const uint64_t step_rows = ChooseStepRows();
+  const uint64_t turn_rows = (step_rows + kTurnsPerStep - 1) / kTurnsPerStep;
+  for (uint64_t row_count = 0; row_count < step_rows && !candidates.empty(); ++row_count) {
     if (is_awaiting_fetch) break;
-    PartitionFeed& feed = *std::get<PartitionFeed*>(candidates.top());
+    const auto [time, progress, index, feed] = candidates.top();
     candidates.pop();
-    RETURN_IF_ERROR(feed.TakeRow());
-    RETURN_IF_ERROR(add_candidate(feed));
+    if (std::exchange(merge_time_, time) != time) merge_progress_.clear();
+    if ((row_count + 1) % turn_rows == 0 || row_count + 1 == step_rows) {
+      const int64_t lag = std::max<int64_t>(feed->GetEndOffset() - feed->applied_end_offset(), 1);
+      merge_progress_[index] = progress + static_cast<double>(turn_rows) / static_cast<double>(lag);
+    }
+    RETURN_IF_ERROR(feed->TakeRow());
+    RETURN_IF_ERROR(add_candidate(*feed));
   }
   for (auto& [index, feed] : feeds_) feed.FinishBatch();
   return OkStatus();

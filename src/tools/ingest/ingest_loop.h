@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "tools/client/blocking_client.h"
@@ -52,6 +53,10 @@ class IngestLoop {
   std::set<int32_t> assigned_partitions_;
   PartitionFeeds feeds_;  // Of assigned_partitions_, and of all batches in flight.
   std::deque<StreamBatch> in_flight_batches_;
+  // The event time of the last row that was taken, and how far each partition has advanced within
+  // it, as the sum of its turns' shares of its lag.
+  int64_t merge_time_ = 0;
+  std::map<int32_t, double> merge_progress_;
   TimePoint commit_time_ = kDistantPast;
   TimePoint settings_time_ = kDistantPast;     // Of the last check of the fields and options.
   TimePoint field_retry_time_ = kDistantPast;  // The fields are not queried before it.

@@ -14,21 +14,50 @@
 namespace neurocut::tools::ingest {
 namespace {
 
-// For the strictest feed limit on positive rows.
-double CountSurplusRows(const StreamBatch& batch) {
+// A larger share of frauds that one partition holds is as likely to be a backlog.
+constexpr double kMaxConcentratedFraudShare = 1.0 / 3;
+// Rows without a fraud need no declaration unless they would usually have had this many.
+constexpr double kMinAbsentFraudCount = 10;
+
+double CountFrauds(const StreamBatch& batch) {
+  return static_cast<double>(std::ranges::count_if(
+      batch.rows, [](const StreamRow& row) { return row.transaction.label; }));
+}
+
+std::array<double, 2> SumWeights(const StreamBatch& batch) {
   std::array<double, 2> weights{};
   for (const StreamRow& row : batch.rows) weights[row.transaction.label] += row.transaction.weight;
+  return weights;
+}
+
+// For the strictest feed limit on positive rows.
+bool HasSurplus(std::array<double, 2> weights) {
   return model::FeedLimit{.interval_rows = model::kMaxFeedLimitRows}.CountSurplusRows(
-      {static_cast<uint64_t>(weights[0]), static_cast<uint64_t>(weights[1])});
+             {static_cast<uint64_t>(weights[0]), static_cast<uint64_t>(weights[1])}) > 0;
 }
 
 }  // namespace
 
 void DeclareConcentratedBatches(std::span<StreamBatch> batches) {
-  double surplus_rows = 0;
-  for (const StreamBatch& batch : batches) surplus_rows += CountSurplusRows(batch);
-  if (surplus_rows > 0) return;
-  for (StreamBatch& batch : batches) batch.is_complete |= CountSurplusRows(batch) > 0;
+  std::array<double, 2> weights{};
+  double row_count = 0;
+  double fraud_count = 0;
+  double fraudless_row_count = 0;
+  for (const StreamBatch& batch : batches) {
+    const auto batch_row_count = static_cast<double>(batch.rows.size());
+    const double batch_fraud_count = CountFrauds(batch);
+    const std::array<double, 2> batch_weights = SumWeights(batch);
+    weights = {weights[0] + batch_weights[0], weights[1] + batch_weights[1]};
+    row_count += batch_row_count;
+    fraud_count += batch_fraud_count;
+    if (batch_fraud_count == 0) fraudless_row_count += batch_row_count;
+  }
+  if (weights[1] > kMaxConcentratedFraudShare * (weights[0] + weights[1])) return;
+  const bool has_long_run = fraud_count * fraudless_row_count >= kMinAbsentFraudCount * row_count;
+  for (StreamBatch& batch : batches) {
+    if (batch.rows.empty()) continue;
+    batch.is_complete |= CountFrauds(batch) == 0 ? has_long_run : HasSurplus(SumWeights(batch));
+  }
 }
 
 std::string StreamBatch::MakeRequestBody(const std::string& producer_id,

@@ -34,9 +34,9 @@ struct StreamBatch {
   bool is_complete = false;  // See DeclareConcentratedBatches.
 };
 
-// In a topic that is keyed by terminal, a small attack is most of one partition's rows. The cluster
-// judges each batch alone, so this sets is_complete on a batch whose share of positive rows is that
-// of a backlog, unless the share of all `batches`, which are concurrent, is that too.
+// A topic's key can give one partition most frauds, or none. The cluster judges each batch alone,
+// so this sets is_complete on those of the concurrent `batches` that are grouped by label although
+// all of them together are well mixed.
 void DeclareConcentratedBatches(std::span<StreamBatch> batches);
 
 }  // namespace neurocut::tools::ingest

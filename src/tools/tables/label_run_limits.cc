@@ -27,8 +27,9 @@ constexpr std::string_view kDeclarationAdvice =
 Status CheckRareLabelShare(const LabelGuards& guards, const FileLabels& rows,
                            RowDescriber describe_row) {
   const model::FeedLimit& limit = guards.feed_limit;
-  const model::LabelRowCounts row_counts = model::CountFeedRows(
-      limit, model::CountWeightedRows(rows.labels, rows.weights), rows.labels.size());
+  const model::LabelRowCounts row_counts =
+      model::CountFeedRows(limit, model::CountWeightedRows(rows.labels, rows.weights),
+                           rows.labels.size(), guards.feed_max_weight);
   const uint64_t rare_count = row_counts[limit.label];
   const uint64_t common_count = row_counts[!limit.label];
   // Like a sample for a review. Rows with event times count as the traffic of their period.
@@ -219,8 +220,9 @@ StatusOr<LabelGuards> FetchLabelGuards(BlockingClient& client) {
         .feed_limit = {guards.at("feed_label") == 1, read_count("feed_burst_rows"),
                        read_count("feed_interval_rows")},
         .feed_available_rows = read_count("feed_available_rows"),
-        // A gateway without cluster version 5 does not have this key.
-        .feed_max_common_run = guards.value("feed_max_common_run", uint64_t{0})};
+        // A gateway without cluster version 5 does not have these keys.
+        .feed_max_common_run = guards.value("feed_max_common_run", uint64_t{0}),
+        .feed_max_weight = guards.value("feed_max_weight", 0.0)};
   });
 }
 
@@ -232,7 +234,8 @@ LabelGuards MakeLabelGuards(const model::GuardSettings& settings) {
       .run = settings.initial_run,
       .feed_limit = limit,
       .feed_available_rows = static_cast<uint64_t>(balance.CountAvailableRows(limit)),
-      .feed_max_common_run = balance.ComputeMaxCommonRun(limit, settings.run_limits[!limit.label])};
+      .feed_max_common_run = balance.ComputeMaxCommonRun(limit, settings.run_limits[!limit.label]),
+      .feed_max_weight = balance.GetKnownMaxWeight()};
 }
 
 Status CheckFileLabels(const LabelGuards& guards, const FileLabels& rows,

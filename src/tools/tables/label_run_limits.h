@@ -67,6 +67,7 @@ struct LabelGuards {
   model::FeedLimit feed_limit;
   uint64_t feed_available_rows = 0;
   uint64_t feed_max_common_run = 0;
+  double feed_max_weight = 0;
 };
 
 struct FileLabels {

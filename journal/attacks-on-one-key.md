@@ -1,0 +1,54 @@
+# Telling an attack on one key from a backlog
+
+## The problem
+
+[The feed limit](feed-refusals.md) judged a batch by its labels alone. In a topic or a queue that is keyed by terminal, an attack of 20% of the traffic is 75% to 100% of one partition, which are the
+labels of the backlog that it must refuse. [The partition stopped](bug-keyed-wave-is-refused.md). A backlog in one partition of a topic was learned, because `ingest` admitted any topic with up to 60% frauds.
+No rule on labels can fix both.
+
+## Options
+
+| Evidence | Result |
+|---|---|
+| A balance over several steps of `ingest` | Not built. It does nothing for a queue consumer or after a pause, and admits more backlogs. |
+| The producer has sent ordinary rows before | Not built. So has the partition into which a backlog is written. |
+| The Kafka message key | Not built. Other producers have none, and a backlog may have one constant key. |
+| Count the frauds of one value once | Rejected by arithmetic: the test's 900 chargebacks have about 180 terminals, so batches of 90 + 10 would pass. |
+| 90% of the frauds share a value of any field | Rejected: real chargebacks share a currency or a channel. |
+| That, for a field that has many values (chosen) | It needs to know those fields. |
+
+| Which fields have many values | Result |
+|---|---|
+| Those with `hashes` | Only new drafts have them, and only from 1,000 values. The test has 500 terminals. |
+| A list that `draft` writes | Upgraded and hand-written models would lack it. |
+| The batch's own good rows | A strong attack leaves none. |
+| Each gateway's recent traffic | A restart would change which batches are refused. |
+| A mask in the record, to which each batch adds (chosen) | It works for every model, and follows rollbacks and exports. |
+
+The gateway puts a field's values in a batch's first 48 good rows into 256 buckets. The field is diverse with 20 used buckets and none over 8 rows. The mask only grows, so the test must be strict:
+a value of 60% of all rows passes once in about 10^9 batches.
+
+## A busy topic
+
+`ingest` gave equal seconds to the lowest partition, so a busy topic was learned one partition after another. A partition without fraud then made a run of good rows, which the model also learned as one.
+The partitions now take turns in proportion to their lags. A turn for each row had [cost over half of the throughput](kafka-ingest.md#speed) with 100 partitions, so a step has 8 turns.
+A step of thousands of rows still has long batches without fraud. `ingest` declares those complete if the step's other batches have the frauds.
+
+`ingest` still declares a partition's fraud-heavy batch complete, for a key that is no field of the model. The topic's share for that fell from 60% to a third.
+
+MEASUREMENTS
+
+## What no rule can tell
+
+- A wave of 70% on many keys, and batches of 5 chargebacks and 2 good rows, are samples of one distribution. The second must be refused, so the first is.
+- A wave of 50% begins with at least 30 frauds in 42 rows with a probability of 0.4%, and a long one has such a stretch somewhere. A rule that stops 5 + 2 earlier refuses more of those waves, and
+  a backlog of 50 + 50 passes in any case.
+- A partition with up to a third of the rows, all of them frauds of many keys, is a backlog or a wave in a topic whose key is no field.
+- A stream without chargebacks must stop within 37.5 usual gaps, or [over 30% of the caught frauds are lost](feed-refusals.md#how-much-may-pass-before-a-refusal). After a fall to a tenth, the first gap alone is that long in
+  e^-3.75 = 2.4% of the cases. Trusting every gap over 10 usual ones as proof of a fall would give e^-2.75 = 6.4% instead of 9%, for one more special case.
+
+## Limits
+
+- Batches with under 4 frauds carry no evidence. They pass as long as other producers' good rows come between them.
+- A backlog that is sorted by a key passes for each key that fills 90% of a batch.
+- A cluster that has never had 48 good rows in one batch knows no key field, and neither does one whose gateways or coordinator are not upgraded.

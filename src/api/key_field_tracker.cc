@@ -1,0 +1,88 @@
+#include "api/key_field_tracker.h"
+
+#include <algorithm>
+#include <array>
+
+#include "model/added_fields.h"
+
+namespace neurocut::api {
+namespace {
+
+constexpr uint32_t kMaxBitCount = 63;  // An export writes a mask as a signed TOML integer.
+
+// A field is diverse if its values in this many rows fall into enough hash buckets, and no bucket
+// is large. A value of 60% of all rows passes that in one of 10^9 batches.
+constexpr size_t kSampleRowCount = 48;
+constexpr size_t kBucketCount = 256;
+constexpr size_t kMinUsedBucketCount = 20;
+constexpr uint8_t kMaxBucketRowCount = 8;
+
+// Fewer rows of a backlog have one value by chance.
+constexpr size_t kMinSharedRowCount = 4;
+constexpr double kMinSharedShare = 0.9;
+
+}  // namespace
+
+KeyFieldTracker::KeyFieldTracker(const model::FeatureEncoder& encoder,
+                                 const model::ModelSettings& settings)
+    : rare_label_(settings.guards.feed_limit.label ? 1 : 0),
+      bit_indices_(encoder.fields().size(), UINT32_MAX) {
+  if (!settings.features) return;
+  for (const std::string& name : model::ListFieldsByAge(*settings.features)) {
+    const model::Field& field = *encoder.FindField(name);
+    if (!field.is_numeric && !field.is_timestamp && bit_count_ < kMaxBitCount) {
+      bit_indices_[field.index] = bit_count_++;
+    }
+  }
+  Reset();
+}
+
+void KeyFieldTracker::Reset() { values_.assign(bit_count_, 0); }
+
+uint64_t KeyFieldTracker::FindDiverseFields(std::string_view labels) const {
+  std::array<size_t, kSampleRowCount> row_indices{};
+  size_t row_count = 0;
+  for (size_t index = 0; index < labels.size() && row_count < kSampleRowCount; ++index) {
+    if (labels[index] != rare_label_) row_indices[row_count++] = index;
+  }
+  if (row_count < kSampleRowCount) return 0;
+  uint64_t mask = 0;
+  for (uint32_t bit_index = 0; bit_index < bit_count_; ++bit_index) {
+    std::array<uint8_t, kBucketCount> bucket_row_counts{};
+    size_t used_count = 0;
+    uint8_t max_row_count = 0;
+    for (const size_t index : row_indices) {
+      const uint8_t count =
+          ++bucket_row_counts[values_[index * bit_count_ + bit_index] % kBucketCount];
+      used_count += count == 1 ? 1 : 0;
+      max_row_count = std::max(max_row_count, count);
+    }
+    if (used_count >= kMinUsedBucketCount && max_row_count <= kMaxBucketRowCount) {
+      mask |= uint64_t{1} << bit_index;
+    }
+  }
+  return mask;
+}
+
+uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels) const {
+  const size_t rare_count = std::ranges::count(labels, rare_label_);
+  if (rare_count < kMinSharedRowCount || 2 * rare_count <= labels.size()) return 0;
+  uint64_t mask = 0;
+  std::vector<uint32_t> values;
+  for (uint32_t bit_index = 0; bit_index < bit_count_; ++bit_index) {
+    values.clear();
+    for (size_t index = 0; index < labels.size(); ++index) {
+      if (labels[index] == rare_label_) values.push_back(values_[index * bit_count_ + bit_index]);
+    }
+    // A value of most rows is their median.
+    const auto median = values.begin() + std::ssize(values) / 2;
+    std::ranges::nth_element(values, median);
+    if (*median != 0 && static_cast<double>(std::ranges::count(values, *median)) >=
+                            kMinSharedShare * static_cast<double>(rare_count)) {
+      mask |= uint64_t{1} << bit_index;
+    }
+  }
+  return mask;
+}
+
+}  // namespace neurocut::api

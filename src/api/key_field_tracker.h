@@ -1,0 +1,43 @@
+// The evidence in a training request that tells an attack on one key, such as a terminal, from a
+// backlog. See docs/guards.md.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "model/features.h"
+
+namespace neurocut::api {
+
+// Bit i of a mask stands for the model's i-th oldest categorical field, so an added field changes
+// no other field's bit. Only the first 63 have one. Not thread-safe.
+class KeyFieldTracker {
+ public:
+  KeyFieldTracker(const model::FeatureEncoder& encoder, const model::ModelSettings& settings);
+
+  void Reset();
+  // `hash` identifies the value of `field` in the present row.
+  void SetValue(const model::Field& field, uint64_t hash) {
+    if (const uint32_t bit_index = bit_indices_[field.index]; bit_index < bit_count_) {
+      values_[values_.size() - bit_count_ + bit_index] = static_cast<uint32_t>(hash) | 1U << 31;
+    }
+  }
+  void FinishRow() { values_.resize(values_.size() + bit_count_); }
+
+  // `labels` has one byte, 0 or 1, for each finished row.
+  // The fields in which the rows of the common label have many values, of which none is frequent.
+  uint64_t FindDiverseFields(std::string_view labels) const;
+  // The fields in which nearly all rows of the rarer label have one value. It is 0 unless those
+  // are most of the rows.
+  uint64_t FindSharedFields(std::string_view labels) const;
+
+ private:
+  const char rare_label_;
+  std::vector<uint32_t> bit_indices_;  // By Field::index. UINT32_MAX for a field without a bit.
+  uint32_t bit_count_ = 0;
+  // bit_count_ for each finished row, and for the present one. 0 stands for an absent value.
+  std::vector<uint32_t> values_;
+};
+
+}  // namespace neurocut::api

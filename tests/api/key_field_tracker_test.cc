@@ -1,0 +1,68 @@
+#include "api/key_field_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "api/json_request_parser.h"
+#include "model/added_fields.h"
+#include "tests/api/fake_service.h"
+
+namespace neurocut::api {
+namespace {
+
+constexpr uint64_t kCustomerBit = 1;
+constexpr uint64_t kTerminalBit = 2;
+
+// The first `fraud_count` rows are frauds. Each row has a customer of its own.
+runtime::TrainRequest ParseRows(size_t row_count, size_t fraud_count,
+                                const std::function<std::string(size_t)>& get_terminal,
+                                const model::ModelSettings& settings = MakeTestSettings()) {
+  std::string rows;
+  std::string labels;
+  for (size_t index = 0; index < row_count; ++index) {
+    const char* const separator = index == 0 ? "" : ",";
+    rows += fmt::format(R"({}{{"customer":"c{}","terminal":"{}","amount":1}})", separator, index,
+                        get_terminal(index));
+    labels += fmt::format("{}{:d}", separator, index < fraud_count);
+  }
+  std::string body = fmt::format(
+      R"({{"producer_id":"p","sequence":0,"transactions":[{}],"labels":[{}]}})", rows, labels);
+  return JsonRequestParser::Create(settings)->ParseTrainRequest(body).value();
+}
+
+TEST(KeyFieldTrackerTest, FieldIsDiverseWithManyValuesAndNoFrequentOne) {
+  const auto cycle_values = [](size_t count) {
+    return [count](size_t index) { return fmt::format("t{}", index % count); };
+  };
+  EXPECT_EQ(ParseRows(100, 1, cycle_values(40)).diverse_field_mask, kCustomerBit | kTerminalBit);
+  EXPECT_EQ(ParseRows(100, 1, cycle_values(12)).diverse_field_mask, kCustomerBit);
+  EXPECT_EQ(ParseRows(100, 60, cycle_values(40)).diverse_field_mask, 0);
+  for (const std::string frequent_value : {"unknown", ""}) {
+    const auto get_terminal = [&](size_t index) {
+      return index % 3 == 0 ? frequent_value : fmt::format("t{}", index);
+    };
+    EXPECT_EQ(ParseRows(100, 1, get_terminal).diverse_field_mask, kCustomerBit);
+  }
+}
+
+TEST(KeyFieldTrackerTest, FieldIsSharedIfNearlyAllFraudsHaveOneValue) {
+  const auto share_value = [](size_t count, const std::string& value = "attacked") {
+    return [=](size_t index) { return index < count ? value : fmt::format("t{}", index); };
+  };
+  EXPECT_EQ(ParseRows(120, 100, share_value(91)).shared_field_mask, kTerminalBit);
+  EXPECT_EQ(ParseRows(4, 4, share_value(4)).shared_field_mask, kTerminalBit);
+  EXPECT_EQ(ParseRows(120, 100, share_value(89)).shared_field_mask, 0);
+  EXPECT_EQ(ParseRows(3, 3, share_value(3)).shared_field_mask, 0);
+  EXPECT_EQ(ParseRows(100, 100, share_value(100, "")).shared_field_mask, 0);
+}
+
+TEST(KeyFieldTrackerTest, AddedFieldChangesNoBit) {
+  model::ModelSettings settings = MakeTestSettings();
+  model::AddField("device", /*is_numeric=*/false, *settings.features);
+  const auto get_terminal = [](size_t /*index*/) { return "attacked"; };
+  EXPECT_EQ(ParseRows(10, 10, get_terminal, settings).shared_field_mask, kTerminalBit);
+}
+
+}  // namespace
+}  // namespace neurocut::api
