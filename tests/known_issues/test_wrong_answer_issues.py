@@ -56,16 +56,3 @@ def test_gateway_whose_clock_was_frozen_serves_no_stale_version(
                 response.status_code != 200 or response.body["version"] >= later_version,
                 f"{FREEZE_SECONDS} s after version {later_version}, a score got {response.text}",
             )
-
-
-def test_corrected_does_not_skip_a_chargeback_among_good_rows(start_cluster, tmp_path):
-    cluster = start_cluster()
-    rows = make_table(1, 300)
-    options = {"label": "fraud", "id_column": "id"}
-    cluster.run_client("train", write_table(tmp_path / "first.csv", rows), **options)
-    corrections = [row | {"amount": row["amount"] + 100} for row in rows if not row["fraud"]][:20]
-    corrections[0]["fraud"] = 1
-    path = write_table(tmp_path / "second.csv", corrections + make_table(2, 300))
-    result = cluster.run_client("train", path, assume="corrected", check=False, **options)
-    check_promise(result.returncode != 0, f"the changed label was skipped: {result.stdout}")
-    assert "stale-labels" in result.stderr

@@ -102,11 +102,9 @@ Status BatchSender::EnqueueBatch(const ScheduledBatch& batch) {
   for (const uint64_t row : batch.rows()) {
     RETURN_IF_ERROR(spool_.AppendJson(row, body));
     body += ',';
-    for (const KeyList& keys : {spool_.ListKeys(row), spool_.ListRoundingKeys(row)}) {
-      for (const runtime::RowKey key : keys) {
-        file_rows.add_id_keys(key.id);
-        file_rows.add_content_keys(key.content);
-      }
+    for (const runtime::RowKey key : spool_.ListStoredKeys(row)) {
+      file_rows.add_id_keys(key.id);
+      file_rows.add_content_keys(key.content);
     }
     if (!spool_.times().empty()) {
       const EventTime time = spool_.times()[row];

@@ -182,25 +182,27 @@ StatusOr<std::vector<runtime::RowMatch>> IdMatcher::FetchLearnedMatches(
 
 StatusOr<std::vector<uint64_t>> IdMatcher::FetchRelabelledRows(
     BlockingClient& client, std::span<const uint64_t> changed_rows) const {
-  KeyQuery query(spool_);
-  for (const uint64_t row : changed_rows) query.AddKeys(row, spool_.ListOppositeLabelKeys(row));
-  std::vector<runtime::RowMatch> matches(keys_.size());
-  RETURN_IF_ERROR(query.RaiseMatches(client, matches));
-  std::vector<uint64_t> rows;
-  std::vector<uint64_t> positive_rows;  // Of those whose learned label is unknown.
-  uint64_t negative_count = 0;
+  // An earlier release stored no key for a positive label, so only the first query can show that
+  // one of its rows was positive.
+  KeyQuery opposite_query(spool_);
+  KeyQuery positive_query(spool_);
   for (const uint64_t row : changed_rows) {
-    const bool label = spool_.GetLabel(row);
-    if (matches[row] == kSameRow || label != spool_.GetLabel(FindFirstRow(row))) {
+    opposite_query.AddKeys(row, spool_.ListOppositeLabelKeys(row));
+    positive_query.AddKeys(row, std::array{spool_.MakePositiveLabelKey(row)});
+  }
+  std::vector<runtime::RowMatch> opposite_matches(keys_.size());
+  std::vector<runtime::RowMatch> positive_matches(keys_.size());
+  RETURN_IF_ERROR(opposite_query.RaiseMatches(client, opposite_matches));
+  RETURN_IF_ERROR(positive_query.RaiseMatches(client, positive_matches));
+  std::vector<uint64_t> rows;
+  for (const uint64_t row : changed_rows) {
+    const bool earlier_label = local_matches_[row] == kChangedValues
+                                   ? spool_.GetLabel(FindFirstRow(row))
+                                   : positive_matches[row] == kSameRow;
+    if (opposite_matches[row] == kSameRow || spool_.GetLabel(row) != earlier_label) {
       rows.push_back(row);
-    } else if (local_matches_[row] != kChangedValues) {
-      if (label) positive_rows.push_back(row);
-      negative_count += label ? 0 : 1;
     }
   }
-  // The cluster has one hash of all values, and a chargeback may come with another time or weight.
-  if (positive_rows.size() > negative_count)
-    std::ranges::copy(positive_rows, std::back_inserter(rows));
   return rows;
 }
 

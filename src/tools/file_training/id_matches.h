@@ -28,7 +28,7 @@ class IdMatcher {
       BlockingClient& client, const std::vector<bool>& ignored_rows) const;
 
   // Returns those of `changed_rows`, whose match is kChangedValues, that have another label than
-  // the first row with their id, or are likely to.
+  // the learned or the first row with their id. A positive row of an earlier release counts too.
   StatusOr<std::vector<uint64_t>> FetchRelabelledRows(BlockingClient& client,
                                                       std::span<const uint64_t> changed_rows) const;
 

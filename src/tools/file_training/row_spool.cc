@@ -224,6 +224,23 @@ KeyList RowSpool::ListOppositeLabelKeys(uint64_t row_index) const {
   return keys;
 }
 
+runtime::RowKey RowSpool::MakePositiveLabelKey(uint64_t row_index) const {
+  constexpr uint64_t kSeed = 0x706f'7369'7469'7665;  // Part of the disk format.
+  const runtime::RowKey key = keys_[row_index];
+  return {.id =
+              HashBytes(ViewBytes(std::array<uint64_t, 2>{key.id, key.GetSpellingHash()}), kSeed)};
+}
+
+KeyList RowSpool::ListStoredKeys(uint64_t row_index) const {
+  KeyList keys = ListKeys(row_index);
+  std::ranges::copy(ListRoundingKeys(row_index), std::back_inserter(keys));
+  // Without that key, a correction of the row counts as a change of its label.
+  if (!keys_.empty() && labels_[row_index] && keys.size() < runtime::kMaxKeysPerRow) {
+    keys.push_back(MakePositiveLabelKey(row_index));
+  }
+  return keys;
+}
+
 KeyList RowSpool::ListRoundingKeys(uint64_t row_index) const {
   KeyList keys;
   if (HasDoubtfulId(row_index)) {

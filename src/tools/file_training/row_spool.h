@@ -79,6 +79,10 @@ class RowSpool {
   KeyList ListPossibleKeys(uint64_t row_index) const;
   // The keys that the row has if it was learned with the other label.
   KeyList ListOppositeLabelKeys(uint64_t row_index) const;
+  // The key that the row's id has if it was learned as positive, whatever its other values.
+  runtime::RowKey MakePositiveLabelKey(uint64_t row_index) const;
+  // The keys that the cluster stores with the row. Empty without an id column.
+  KeyList ListStoredKeys(uint64_t row_index) const;
   // LongId::AppendRoundingKeys for each reading. For a doubtful id, ListFloat32Keys and
   // kFloat32MarkerKey.
   KeyList ListRoundingKeys(uint64_t row_index) const;

@@ -74,6 +74,23 @@ TEST_F(TrainContractTest, LateChargebacksAreNoCorrections) {
   }
 }
 
+TEST_F(TrainContractTest, CorrectedSkipsExactlyTheRowsThatKeepTheirLabels) {
+  Events learned = events;
+  for (size_t index = 0; index < 20; ++index) learned[index].label = index < 15;
+  ASSERT_EQ(Train("a.csv", learned, with_ids), OkStatus());
+  Events corrections = Slice(learned, 0, 20);
+  for (auto& event : corrections) event.customer = 999'999;
+  for (const size_t begin : {0, 14}) {
+    Events rows = Slice(corrections, begin, 20);
+    rows.front().label = false;
+    rows.back().label = true;
+    EXPECT_THAT(GetRefusal("b.csv", rows, as_corrected),
+                HasSubstr("1 from negative to positive, and 1 from positive to negative"));
+  }
+  EXPECT_EQ(Train("b.csv", corrections, as_corrected), OkStatus());
+  ExpectOnlyLearned(learned);
+}
+
 TEST_F(TrainContractTest, RespelledIdIsNeverTakenForNewWithoutAStatement) {
   Events rows = Slice(events, 0, 3);
   rows[0].id = "007";

@@ -276,7 +276,7 @@ class TrainFixture : public testing::Test {
 
   StatusOr<TrainSummary> TrainPaths(std::vector<std::string> paths, TrainOptions options = {}) {
     options.paths = std::move(paths);
-    options.table.label_column = "y";
+    options.table.label_column = std::string("y");
     options.batch_rows = options.batch_rows.value_or(10);
     options.on_note = [this](const std::string& note) { notes += note + "\n"; };
     BlockingClient client({{.url = {.address = server_->address()}}}, {.retry_timeout = 60s});
