@@ -12,6 +12,12 @@ constexpr int64_t kMaxBacklogToPauseRatio = 4;
 // before its pause. A single one may be an operator's.
 constexpr int64_t kMinHeartbeatCount = 2;
 constexpr int64_t kMaxHeartbeatAgeSeconds = 86'400;
+// A gap of this multiple of all earlier ones is an outage, unlike a night or a weekend. Its backlog
+// has at least this share of the labels that the feed's mean rate predicts, if it has sent enough
+// to have one.
+constexpr int64_t kMinOutageToGapRatio = 2;
+constexpr double kMinBacklogShare = 0.9;
+constexpr int64_t kMinRateLabelCount = 100;
 
 }  // namespace
 
@@ -34,10 +40,20 @@ void LabelBacklog::AddLabel(EventTime time, int64_t latest_time, int64_t arrival
     if (!is_pending()) {
       time_before_pause_ = latest_time;
       longest_pause_seconds_ = 0;
+      min_label_count_ = 0;
       ordinary_labels_per_second_ = static_cast<double>(label_count_) /
                                     static_cast<double>(active_seconds_ + max_active_seconds);
       awaits_heartbeat_ = heartbeat_count_ >= kMinHeartbeatCount &&
                           heartbeat_time_ >= latest_time - kMaxHeartbeatAgeSeconds;
+    }
+    if (const int64_t history_seconds = latest_time - first_label_time_;
+        label_count_ >= kMinRateLabelCount && history_seconds > interval_seconds &&
+        longest_gap_seconds_ > 0 && gap_seconds > kMinOutageToGapRatio * longest_gap_seconds_) {
+      const double backlog_count = kMinBacklogShare * static_cast<double>(label_count_) *
+                                   static_cast<double>(gap_seconds) /
+                                   static_cast<double>(history_seconds);
+      min_label_count_ =
+          std::max(min_label_count_, label_count_) + static_cast<int64_t>(backlog_count);
     }
     // The pause before a first label is unknown. Waiting for the delay holds back no later row.
     const int64_t pause_seconds =
@@ -52,7 +68,11 @@ void LabelBacklog::AddLabel(EventTime time, int64_t latest_time, int64_t arrival
     interval_label_count_ = 0;
   }
   label_arrival_time_ = std::max(label_arrival_time_, arrival_time);
-  ++label_count_;
+  if (label_count_++ == 0) {
+    first_label_time_ = time.first;
+  } else {
+    longest_gap_seconds_ = std::max(longest_gap_seconds_, gap_seconds);
+  }
   active_seconds_ += latest_time == 0 ? 0 : std::clamp<int64_t>(gap_seconds, 0, max_active_seconds);
 }
 
@@ -73,8 +93,8 @@ void LabelBacklog::ObserveEnd(int64_t arrival_time) {
 bool LabelBacklog::IsCheckDue(int64_t arrival_time) const {
   if (!is_pending()) return false;
   const int64_t start_time = std::min(interval_start_time_, label_arrival_time_);
-  return arrival_time > deadline_ ||
-         (!awaits_heartbeat_ && arrival_time > start_time + GetIntervalSeconds());
+  return arrival_time > deadline_ || (!awaits_heartbeat_ && label_count_ >= min_label_count_ &&
+                                      arrival_time > start_time + GetIntervalSeconds());
 }
 
 int64_t LabelBacklog::GetIntervalSeconds() const {

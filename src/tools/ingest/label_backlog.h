@@ -41,6 +41,8 @@ class LabelBacklog {
   // The feed's history, in event time.
   int64_t label_count_ = 0;
   int64_t active_seconds_ = 0;  // Each pause counts as one interval.
+  int64_t first_label_time_ = 0;
+  int64_t longest_gap_seconds_ = 0;
   int64_t heartbeat_count_ = 0;
   int64_t heartbeat_time_ = 0;
   // The pending backlog.
@@ -51,6 +53,8 @@ class LabelBacklog {
   int64_t label_arrival_time_ = 0;  // Of the last label.
   int64_t interval_start_time_ = 0;
   int64_t interval_label_count_ = 0;
+  // Until label_count_ has reached it, a slow or silent feed has stalled again, and not finished.
+  int64_t min_label_count_ = 0;
   double ordinary_labels_per_second_ = 0;
   bool awaits_heartbeat_ = false;
 };

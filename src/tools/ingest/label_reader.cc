@@ -218,9 +218,13 @@ void LabelReader::AddMalformedLabel(const KafkaMessage& message, int64_t latest_
                                     StoredLabel label) {
   const MalformedLabel malformed = context_.parsers.parser().InspectMalformedLabel(
       message.value(), message.timestamp_ms(), unix_time_);
-  for (const Hash128 id : malformed.ids) {
-    table_.AddLabel(id, malformed.time.value_or(latest_time), label);
-  }
+  // A resent copy has the same time, and so replaces this one. A Unix time that has lost digits is
+  // decades too early, and would let the labels before it count instead.
+  const bool is_plausible =
+      malformed.damaged_time >= latest_time - context_.options.label_delay_seconds;
+  const int64_t time =
+      malformed.time.value_or(is_plausible ? *malformed.damaged_time : latest_time);
+  for (const Hash128 id : malformed.ids) table_.AddLabel(id, time, label);
 }
 
 }  // namespace neurocut::tools::ingest

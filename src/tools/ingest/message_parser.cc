@@ -66,6 +66,19 @@ std::vector<Hash128> ListPossibleIds(std::string_view value) {
   return ids;
 }
 
+// Returns the string or number that follows the only occurrence of `key` in damaged JSON, or an
+// empty text. A string must be whole, but a number may be truncated.
+std::string_view FindDamagedCell(std::string_view value, const std::string& key) {
+  const std::string quoted_key = fmt::format("\"{}\"", key);
+  const size_t offset = value.find(quoted_key);
+  if (offset == std::string_view::npos || offset != value.rfind(quoted_key)) return {};
+  value.remove_prefix(offset + quoted_key.size());
+  value.remove_prefix(std::min(value.find_first_not_of(": \t\r\n"), value.size()));
+  if (!value.starts_with('"')) return value.substr(0, value.find_first_of(",} \t\r\n"));
+  const size_t end = value.find('"', 1);
+  return end == std::string_view::npos ? "" : value.substr(1, end - 1);
+}
+
 }  // namespace
 
 bool IsEmptyMessage(std::string_view value) {
@@ -109,6 +122,9 @@ MalformedLabel MessageParser::InspectMalformedLabel(std::string_view value, int6
     const StatusOr<EventTime> time = ReadTime(label_event_parser_, timestamp_ms, now);
     if (time.ok()) label.time = time->first;
     if (const StatusOr<Hash128> id = ReadId(label_event_parser_); id.ok()) label.ids = {*id};
+  } else if (!options_.time_field.empty()) {
+    const StatusOr<EventTime> time = ParseEventTime(FindDamagedCell(value, options_.time_field));
+    if (time.ok() && !time->IsInFuture(now)) label.damaged_time = time->first;
   }
   if (label.ids.empty()) label.ids = ListPossibleIds(value);
   return label;

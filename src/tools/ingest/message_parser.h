@@ -39,7 +39,8 @@ struct LabelEvent {
 // What can be read of a malformed message of the labels topic.
 struct MalformedLabel {
   std::optional<int64_t> time;
-  std::vector<Hash128> ids;  // Its id, or else each string and word that could be one.
+  std::optional<int64_t> damaged_time;  // From a message that is no JSON object. It may be wrong.
+  std::vector<Hash128> ids;             // Its id, or else each string and word that could be one.
 };
 
 // Whether `value` holds only white space, like a tombstone.

@@ -72,7 +72,9 @@ StatusOr<std::string> RunIngest(const IngestOptions& options,
   RETURN_IF_ERROR(CheckTopics(context));
   // The cluster id names the group and the label table. A starting gateway has none to send.
   RETURN_IF_ERROR(start_client.Get("/v1/producers/" + record.GetProducerId(0, 0)).status());
-  RETURN_IF_ERROR(StreamRecord(options, start_client, brokers).CheckWeightField());
+  StreamRecord start_record(options, start_client, brokers);
+  RETURN_IF_ERROR(start_record.CheckWeightField());
+  RETURN_IF_ERROR(start_record.CheckUnusedStream());
   FieldWatcher fields(context, query_client, model);
   return ConsumeTopics(context, fields, endpoints);
 }

@@ -194,6 +194,21 @@ Status StreamRecord::CheckWeightField() {
   return OkStatus();
 }
 
+Status StreamRecord::CheckUnusedStream() {
+  ASSIGN_OR_RETURN(const ProducerDescription stored,
+                   FetchProducer(fmt::format("kafka:{}:options", options_.stream_name)));
+  if (stored.ranges.empty() || ByteReader(stored.metadata).ReadValue<StreamOptions>().start_time !=
+                                   StreamOptions().start_time) {
+    return OkStatus();
+  }
+  ASSIGN_OR_RETURN(const int32_t partition_count, brokers_.FetchPartitionCount(options_.topic));
+  for (int32_t index = 0; index < partition_count; ++index) {
+    ASSIGN_OR_RETURN(const ProducerDescription producer, FetchProducer(GetProducerId(index, 0)));
+    if (!producer.ranges.empty() || HasUndoneRanges(producer)) return OkStatus();
+  }
+  return CheckRowsAreNew();
+}
+
 StatusOr<bool> StreamRecord::CheckPartitionIdentity(const TopicPartition& partition) {
   std::string topic_prefix;
   if (partition.topic != options_.topic) {

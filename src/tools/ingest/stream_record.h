@@ -83,6 +83,8 @@ class StreamRecord {
   // Fails if a partition was last learned with a weight field, and the options have neither one nor
   // omits_weight_field.
   Status CheckWeightField();
+  // A stream that exists but has no applied offsets needs the evidence that a new one needs.
+  Status CheckUnusedStream();
   // Fails if `partition` is not the one that the stream began with. Returns false if it has had no
   // message to identify it by.
   StatusOr<bool> CheckPartitionIdentity(const TopicPartition& partition);

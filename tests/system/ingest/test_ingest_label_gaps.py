@@ -61,7 +61,6 @@ def test_skipped_corrupt_labels_teach_no_negatives(join, is_corrupt):
     join.check_model()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the damaged label has no time")
 def test_resent_label_with_an_earlier_time_replaces_its_damaged_copy(join):
     (payments,) = join.broker.create_topic("payments")
     (labels,) = create_labels_topic(join)
@@ -73,4 +72,16 @@ def test_resent_label_with_an_earlier_time_replaces_its_damaged_copy(join):
     append_heartbeat(labels, 8)
     join.run_ingest(dead_letter_topic="dead")
     join.rows.expect_rows([row | {"fraud": 1}])
+    join.check_model()
+
+
+def test_damaged_label_with_a_truncated_time_does_not_lose_to_an_earlier_label(join):
+    (payments,) = join.broker.create_topic("payments")
+    (labels,) = create_labels_topic(join)
+    join.broker.create_topic("dead")
+    (row,) = append_payments(join, payments, 0, 1)
+    correction = json.dumps({"id": row["key"], "fraud": 1, "time": START + 2 * DAY}).encode()
+    labels.append_values([{"id": row["key"], "fraud": 0, "time": START + DAY}, correction[:-2]])
+    append_heartbeat(labels, 8)
+    join.run_ingest(dead_letter_topic="dead")
     join.check_model()

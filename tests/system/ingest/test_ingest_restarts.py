@@ -80,12 +80,15 @@ def test_replay_learns_the_offsets_of_a_skip_that_was_never_applied(stream):
     stream.check_model()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first run checks for files")
 def test_stream_without_learned_rows_repeats_no_file_that_was_trained_since(stream, tmp_path):
     (partition,) = stream.broker.create_topic("payments")
     stream.run_ingest()
     rows = stream.rows.create_rows(20)
     partition.append_values(rows)
     stream.cluster.run_client("train", write_table(tmp_path / "rows.csv", rows), label="fraud")
-    stream.start_ingest(until_end=True).process.wait(TIMEOUT_SECONDS)
+    assert "--start-time" in stream.run_ingest(exit_status=1)
+    stream.check_model()
+    partition.append_values(stream.rows.create_rows(5), time.time() + 100)
+    stream.run_ingest(start_time=int(time.time()) + 50)
+    stream.run_ingest()
     stream.check_model()

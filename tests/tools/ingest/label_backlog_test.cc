@@ -77,6 +77,30 @@ TEST(LabelBacklogTest, SecondStallOfAFeedWithHeartbeatsDoesNotEndIt) {
   EXPECT_EQ(feed.GetLagSeconds(), 0);
 }
 
+TEST(LabelBacklogTest, SecondStallDoesNotEndItWhileMostOfTheOutagesLabelsAreMissing) {
+  Feed feed = StartBusyFeed();
+  feed.Wait(10 * kDay);
+  feed.SendLabels(2 * kHour, 1);  // The labels of 5 days.
+  feed.Wait(kDay);
+  EXPECT_EQ(feed.GetLagSeconds(), 11 * kDay + 2 * kHour);
+  feed.SendLabels(2 * kHour + 1800, 1);
+  feed.Wait(kHour + 1);
+  EXPECT_EQ(feed.GetLagSeconds(), kHour + 1);
+}
+
+TEST(LabelBacklogTest, NightsAndWeekendsAreNoOutagesOnceTheFeedHasHadOne) {
+  Feed feed;
+  for (int day = 0; day < 28; ++day) {
+    const bool is_workday = day % 7 < 5;
+    feed.SendLabels(is_workday ? 8 * kHour : 0, 60);
+    feed.Wait(2 * kHour);
+    if (is_workday && day >= 14) {
+      EXPECT_EQ(feed.GetLagSeconds(), 2 * kHour) << day;
+    }
+    feed.Wait((is_workday ? 14 : 22) * kHour);
+  }
+}
+
 TEST(LabelBacklogTest, DailyExportWithoutHeartbeatsEndsAfterAnHour) {
   Feed feed;
   for (int day = 0; day < 5; ++day) {
