@@ -23,7 +23,9 @@ constexpr double kMaxFieldWeight = 16;
 constexpr size_t kMaxCrossCount = 4096;
 constexpr size_t kMaxFieldsPerCross = 4;
 constexpr uint32_t kMaxHashCount = 8;
-static_assert(kMaxFieldCount * kMaxHashCount + kMaxCrossCount <= kMaxInputsPerRow);
+constexpr uint32_t kQuantileInputCount = 4;
+static_assert(kMaxFieldCount * (kMaxHashCount + kQuantileInputCount) + kMaxCrossCount <=
+              kMaxInputsPerRow);
 // The shortest decimal text of the largest float32 is slightly above it.
 constexpr double kMaxFloat = 3.4028235e38;
 
@@ -89,9 +91,9 @@ Status ValidateTextKeys(const FieldEncoding& encoding, bool is_numeric, bool is_
   return OkStatus();
 }
 
-Status ValidateQuantiles(const std::vector<float>& quantiles, bool is_numeric) {
+Status ValidateQuantiles(const std::vector<float>& quantiles, bool is_timestamp) {
   if (quantiles.empty()) return OkStatus();
-  if (!is_numeric) return MakeError(kInvalid, "it is not numeric; remove its quantiles");
+  if (is_timestamp) return MakeError(kInvalid, "it is a timestamp; remove its quantiles");
   if (quantiles.size() != kQuantileCount || !std::ranges::is_sorted(quantiles)) {
     return MakeError(kInvalid, "quantiles must be {} numbers in ascending order", kQuantileCount);
   }
@@ -203,8 +205,8 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
     const std::string& name = encoding.field;
     const std::string context = fmt::format("features.encodings, field \"{}\"", name);
     RETURN_IF_ERROR(use_name("features.encodings", name));
-    RETURN_IF_ERROR(
-        AddContext(ValidateQuantiles(encoding.quantiles, is_numeric_by_name[name]), context));
+    RETURN_IF_ERROR(AddContext(
+        ValidateQuantiles(encoding.quantiles, IsTimestampField(features, name)), context));
     RETURN_IF_ERROR(AddContext(ValidateCommonValue(features, encoding), context));
     RETURN_IF_ERROR(AddContext(
         ValidateTextKeys(encoding, is_numeric_by_name[name], IsTimestampField(features, name)),

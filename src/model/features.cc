@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <charconv>
 #include <utility>
 
 #include "base/bytes.h"
@@ -139,6 +140,12 @@ void FeatureEncoder::AddCanonicalCategory(const Field& field, std::string_view t
     AddConnectedInput(MixBits(hash + index), value, row);
   }
   SetCrossKey(field, hash, row);
+  if (!field.scale) return;
+  int64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc() && end == text.end()) {
+    AddQuantileInputs(field, static_cast<double>(number), row);
+  }
 }
 
 Status FeatureEncoder::ParseAndAddText(const Field& field, std::string_view text,
@@ -168,6 +175,14 @@ void FeatureEncoder::AddNumber(const Field& field, double value, PartialRow& row
     AddConnectedInput(hash, GetWeight(field, hash), row);
     return SetCrossKey(field, hash, row);
   }
+  const double position = AddQuantileInputs(field, value, row);
+  SetCrossKey(
+      field,
+      HashPart(field, Part::kCrossKey, static_cast<uint32_t>(position / kPositionsPerCrossKey)),
+      row);
+}
+
+double FeatureEncoder::AddQuantileInputs(const Field& field, double value, PartialRow& row) const {
   const auto [position, tied_share] = field.scale->FindPoint(value);
   const auto hash_part = [&](Part part, double index) {
     return HashPart(field, part, static_cast<uint32_t>(index));
@@ -183,7 +198,7 @@ void FeatureEncoder::AddNumber(const Field& field, double value, PartialRow& row
                     magnitude * kQuantileInputScale * fraction, row);
   AddLinearInput(hash_part(Part::kFineBucket, position * kFineBucketsPerPosition),
                  static_cast<float>(magnitude), row);
-  SetCrossKey(field, hash_part(Part::kCrossKey, position / kPositionsPerCrossKey), row);
+  return position;
 }
 
 std::vector<uint32_t> FeatureEncoder::ListAbsentInputFields(const PartialRow& row) const {

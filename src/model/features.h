@@ -118,6 +118,8 @@ class FeatureEncoder {
 
   Status ParseAndAddText(const Field& field, std::string_view text, PartialRow& row) const;
   void AddCanonicalCategory(const Field& field, std::string_view text, PartialRow& row) const;
+  // Returns the position of `value` on the field's scale.
+  double AddQuantileInputs(const Field& field, double value, PartialRow& row) const;
   void AddConnectedInput(uint64_t hash, double value, PartialRow& row) const;
   void AddLinearInput(uint64_t hash, float value, PartialRow& row) const;
   void SetCrossKey(const Field& field, uint64_t hash, PartialRow& row) const;

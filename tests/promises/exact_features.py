@@ -133,8 +133,11 @@ class ExactEncoder:
         def hash_part(part, index):
             return hash_bytes(struct.pack("<II", part, int(index)), seed)
 
-        if "quantiles" in encoding:
-            position, tied_share = find_position(encoding["quantiles"], value)
+        is_numeric = name in self._features.get("numeric", [])
+        if "quantiles" in encoding and (
+            is_numeric or re.fullmatch(r"-?\d{1,18}", self._canonicalize_category(name, value))
+        ):
+            position, tied_share = find_position(encoding["quantiles"], float(value))
             magnitude, fraction = weight * (1 - tied_share), position % 1
             connected = self._connected_inputs
             inputs += [
@@ -143,7 +146,8 @@ class ExactEncoder:
                 (connected, hash_part(QUANTILE, int(position) + 1), magnitude * 0.625 * fraction),
                 (self._linear_inputs, hash_part(FINE_BUCKET, position * 4), magnitude),
             ]
-            return hash_part(CROSS_KEY, position / 2)
+            if is_numeric:
+                return hash_part(CROSS_KEY, position / 2)
         if name in self._features.get("timestamps", []):
             time = convert_time(datetime.fromisoformat(value), value.endswith("Z"), encoding)
             keys = [hash_part(WEEKDAY, time.weekday())]

@@ -60,7 +60,8 @@ def model_file(directory):
         entry for entry in features["encodings"] if entry["field"] == "tip"
     )
     text = re.sub(r"time_zone = .*?true", 'time_zone = "-05:00 US"', text)
-    text = text.replace('{field = "shop",', '{field = "shop", hashes = 3,')
+    shop_keys = f"hashes = 3, quantiles = {list(range(29))},"
+    text = text.replace('{field = "shop",', '{field = "shop", ' + shop_keys)
     # Small enough to replay in Python, and for inputs to collide.
     text = re.sub(r"linear_inputs = \d+", "linear_inputs = 100", text)
     (directory / "model.toml").write_text(re.sub(r"neurons = \d+", "neurons = 300", text))

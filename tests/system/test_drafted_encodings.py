@@ -5,6 +5,7 @@ import datetime
 import json
 import random
 import statistics
+import tomllib
 
 import pytest
 from harness.processes import run_neurocut
@@ -55,6 +56,45 @@ def test_integer_ids_that_rarely_repeat_in_the_sample_are_learned(train_draft):
     cluster = train_draft(rows, draft_row_count=1000)
     scores = compute_scores(cluster, [{"terminal": index} for index in range(0, 3000, 97)])
     assert statistics.median(scores) > 0.5
+
+
+def test_evenly_spread_quantity_of_a_small_draft_is_learned(train_draft):
+    generator = random.Random(2)
+    ages = [generator.randrange(10_000) for _ in range(20_000)]
+    rows = [
+        {"age_days": age, "fraud": int(generator.random() < (0.03 if age < 1000 else 0.005))}
+        for age in ages
+    ]
+    cluster = train_draft(rows, draft_row_count=3000)
+    young_score, old_score = (
+        statistics.fmean(compute_scores(cluster, [{"age_days": age} for age in group]))
+        for group in (range(0, 1000, 5), range(2000, 10_000, 40))
+    )
+    assert young_score > 2 * old_score
+
+
+def test_draft_of_few_cards_has_under_a_million_connected_inputs(tmp_path):
+    generator = random.Random(1)
+    rows = [
+        {"card": f"c{generator.randrange(2500)}", "fraud": int(generator.random() < 0.02)}
+        for _ in range(6000)
+    ]
+    path = write_table(tmp_path / "rows.csv", rows)
+    model = tomllib.loads(run_neurocut("draft", path, label="fraud").stdout)
+    assert model["network"]["neurons"] - model["features"]["linear_inputs"] < 1_000_000
+
+
+@pytest.mark.parametrize(("name", "is_version"), [("appVersion", True), ("conversion", False)])
+def test_name_tells_a_version_from_tenths(train_draft, name, is_version):
+    generator = random.Random(1)
+    minors = [generator.randrange(10) for _ in range(10_000)]
+    rows = [
+        {name: f"2.{minor}", "fraud": int(generator.random() < (0.7 if minor < 2 else 0.01))}
+        for minor in minors
+    ]
+    scores = compute_scores(train_draft(rows), [{name: "2.1"}, {name: "2.10"}])
+    assert scores[0] > 0.4
+    assert scores[1] < scores[0] / 2 if is_version else scores[1] == scores[0]
 
 
 def test_a_new_version_is_not_scored_as_the_oldest(train_draft):

@@ -96,7 +96,8 @@ bool IsSmallCodeSet(const ColumnProfile& column) {
 }
 
 bool IsVersionColumn(const ColumnProfile& column) {
-  return column.text_count == 0 && HasFrequentValues(column) && column.versions.HasVersionNumbers();
+  return column.text_count == 0 && HasFrequentValues(column) &&
+         column.versions.HasVersionNumbers(column.name);
 }
 
 ColumnType ChooseColumnType(const ColumnProfile& column) {
@@ -134,6 +135,11 @@ ColumnType ChooseColumnType(const ColumnProfile& column) {
   return {.is_numeric = integers.has_label_trend ||
                         kMinRowIdDistinctShare * column.values.rows_per_value <= 1,
           .is_uncertain = true};
+}
+
+bool MayBeQuantity(const ColumnProfile& column) {
+  const ColumnType type = ChooseColumnType(column);
+  return !type.is_numeric && type.is_uncertain && !HasMostlyLongNumbers(column);
 }
 
 bool IsTimestampColumn(const ColumnProfile& column) {

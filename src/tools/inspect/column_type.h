@@ -1,5 +1,5 @@
-// What a column's values and their relation to the label say about its type. Its name is not used.
-// See journal/model-draft.md.
+// What a column's values and their relation to the label say about its type. Its name only
+// tells versions from tenths. See journal/model-draft.md.
 #pragma once
 
 #include <optional>
@@ -19,6 +19,9 @@ struct ColumnType {
 inline constexpr double kMinRowIdDistinctShare = 0.95;
 
 ColumnType ChooseColumnType(const ColumnProfile& column);
+
+// Whether the column is categorical only because nothing shows that its integers are a quantity.
+bool MayBeQuantity(const ColumnProfile& column);
 
 // Whether most cells are numbers, also with a unit or separators.
 bool HasMostlyNumbers(const ColumnProfile& column);

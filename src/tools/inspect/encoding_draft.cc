@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "model/features.h"
+#include "tools/inspect/column_type.h"
 #include "tools/inspect/field_effects.h"
 
 namespace neurocut::tools {
@@ -47,7 +48,7 @@ const AbsenceMarker* FindMarkerValue(const DraftedField& field, const CellKeys& 
 // Groups the rows as a cross of the field does.
 KeyColumn AssignCrossKeys(const DraftedField& field, std::span<const float> quantiles) {
   std::optional<model::QuantileScale> scale;
-  if (!quantiles.empty()) scale.emplace(quantiles);
+  if (field.kind == FieldKind::kNumeric && !quantiles.empty()) scale.emplace(quantiles);
   std::vector<uint64_t> values;
   values.reserve(field.column->sample.size());
   for (const CellKeys& cell : field.column->sample) {
@@ -118,7 +119,12 @@ model::FeatureSettings DraftEncodings(std::span<const DraftedField> fields,
                                       std::span<const uint8_t> labels) {
   std::vector<size_t> numeric_indices;
   for (size_t index = 0; index < fields.size(); ++index) {
-    if (fields[index].kind == FieldKind::kNumeric) numeric_indices.push_back(index);
+    const auto [column, kind, is_verbatim] = fields[index];
+    // With both encodings, the model learns single values and a trend, whichever the rows have.
+    if (kind == FieldKind::kNumeric ||
+        (kind == FieldKind::kCategorical && !is_verbatim && MayBeQuantity(*column))) {
+      numeric_indices.push_back(index);
+    }
   }
   numeric_indices.resize(std::min(numeric_indices.size(), kMaxQuantileFieldCount));
 
@@ -145,7 +151,7 @@ model::FeatureSettings DraftEncodings(std::span<const DraftedField> fields,
         effects.fields[index];
     if (absent_weight > 0) encoding.absent_weight = RoundWeight(absent_weight);
     // With quantiles, the encoder discounts frequent values itself.
-    if (!encoding.quantiles.empty()) {
+    if (fields[index].kind == FieldKind::kNumeric && !encoding.quantiles.empty()) {
       encoding.weight = RoundWeight(weight);
       continue;
     }
@@ -154,8 +160,9 @@ model::FeatureSettings DraftEncodings(std::span<const DraftedField> fields,
       SplitTimestampWeight(*fields[index].column, columns[index], labels, threads, encoding);
     }
     encoding.common = FindCommonValue(fields[index], columns[index], common_key);
-    if (encoding.common)
-      encoding.common->weight = std::exchange(encoding.weight, RoundWeight(rare_weight));
+    if (!encoding.common) continue;
+    encoding.common->weight = std::exchange(encoding.weight, RoundWeight(rare_weight));
+    encoding.quantiles.clear();  // A model allows only one of them.
   }
   for (const auto& [first_index, second_index, weight] : effects.pairs) {
     features.crosses.push_back(

@@ -194,7 +194,9 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
     if (CountPresentRows(field) == profile.row_count)
       guards.required_fields.push_back(field.column->name);
   }
-  const NetworkDraft network = DraftNetwork(fields, !encodings.crosses.empty());
+  const NetworkDraft network = DraftNetwork(
+      fields, !encodings.crosses.empty(),
+      static_cast<double>(profile.positive_count) / static_cast<double>(profile.row_count));
   encodings.linear_input_count = network.linear_input_count;
   for (size_t index = 0; index < fields.size(); ++index) {
     if (IsIdField(fields[index])) encodings.encodings[index].hash_count = network.id_hash_count;

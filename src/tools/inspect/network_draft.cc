@@ -23,6 +23,8 @@ constexpr uint64_t kMaxConnectedInputCount = 16'000'000;
 constexpr uint64_t kMinIdCount = 1000;
 // journal/bug-unseen-card-inherits-score.md has the measurements.
 constexpr uint32_t kMaxIdHashCount = 3;
+// With this share of compromised ids, tenfold growth needs all the room that a small model gets.
+constexpr double kMaxCompromisedShare = 0.1;
 
 // The dense layer dominates the cost of a row with many numeric fields, each of which has three
 // connected inputs, and the memory of a model with many inputs.
@@ -39,7 +41,8 @@ bool IsIdField(const DraftedField& field) {
          field.column->values.distinct_count >= kMinIdCount;
 }
 
-NetworkDraft DraftNetwork(std::span<const DraftedField> fields, bool has_crosses) {
+NetworkDraft DraftNetwork(std::span<const DraftedField> fields, bool has_crosses,
+                          double positive_share) {
   uint64_t category_count = 0;
   uint64_t id_count = 0;
   uint64_t quantile_count = 0;
@@ -60,10 +63,13 @@ NetworkDraft DraftNetwork(std::span<const DraftedField> fields, bool has_crosses
     --hash_count;
   }
   const uint64_t used_count = count_used_inputs(hash_count);
-  // Each of a new id's hashes may collide, so the second factor keeps the probability that any
-  // does.
+  // Each of a new id's hashes may collide, so a second factor keeps the probability that any does.
+  // But only a collision with a compromised id matters, and few frauds mean few of those.
+  const double rare_share = std::min(positive_share, 1 - positive_share);
+  const auto collision_factor = static_cast<uint32_t>(
+      std::clamp<double>(std::ceil(hash_count * rare_share / kMaxCompromisedShare), 1, hash_count));
   const uint64_t small_count =
-      std::min(kInputsPerCategoryOfSmallModel * count_used_inputs(hash_count * hash_count) +
+      std::min(kInputsPerCategoryOfSmallModel * count_used_inputs(hash_count * collision_factor) +
                    kInputsPerQuantile * quantile_count,
                kMaxInputCountOfSmallModel);
   const uint64_t large_count = kInputsPerCategoryOfLargeModel * used_count;

@@ -20,6 +20,7 @@ struct NetworkDraft {
 // Whether the field has so many categories that new ones will keep arriving.
 bool IsIdField(const DraftedField& field);
 
-NetworkDraft DraftNetwork(std::span<const DraftedField> fields, bool has_crosses);
+NetworkDraft DraftNetwork(std::span<const DraftedField> fields, bool has_crosses,
+                          double positive_share);
 
 }  // namespace neurocut::tools

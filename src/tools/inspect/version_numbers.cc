@@ -4,6 +4,7 @@
 #include <charconv>
 #include <optional>
 #include <ranges>
+#include <regex>
 
 namespace neurocut::tools {
 namespace {
@@ -20,6 +21,13 @@ std::optional<uint32_t> ParseComponent(std::string_view text) {
   return value;
 }
 
+// Accepts os_ver, appVersion and APP_VERSION, but not conversion or OVER.
+bool IsVersionName(std::string_view name) {
+  static const std::regex kVersionWord(
+      "(^|[^A-Za-z])(ver|version|VER|VERSION)($|[^A-Za-z])|Ver(sion)?($|[^a-z])|^version[A-Z]");
+  return std::regex_search(name.begin(), name.end(), kVersionWord);
+}
+
 }  // namespace
 
 void VersionNumberDetector::AddCell(std::string_view text) {
@@ -34,8 +42,9 @@ void VersionNumberDetector::AddCell(std::string_view text) {
   has_other_cells_ = versions_.size() > kMaxVersionCount;
 }
 
-bool VersionNumberDetector::HasVersionNumbers() const {
-  if (has_other_cells_) return false;
+bool VersionNumberDetector::HasVersionNumbers(std::string_view column_name) const {
+  if (has_other_cells_ || versions_.empty()) return false;
+  if (IsVersionName(column_name)) return true;
   // Many JSON libraries write the quantity 1.0 as 1, which a verbatim field would not recognize.
   const auto minors = versions_ | std::views::values;
   if (std::ranges::count(minors, 0U) != 0 && std::ranges::max(minors) < 10) return false;

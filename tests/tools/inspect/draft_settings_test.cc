@@ -66,7 +66,8 @@ TEST(DraftSettingsTest, ALargeFileKeepsItsRecurringIdsAndRareValues) {
 TEST(DraftSettingsTest, InputsLeaveRoomForGrowthOrTheDraftWarns) {
   for (uint64_t card_count = 1; card_count < 1'000'000'000; card_count *= 3) {
     const ColumnProfile column{.values = {.distinct_count = card_count}};
-    const NetworkDraft network = DraftNetwork({{{&column}}}, /*has_crosses=*/false);
+    const NetworkDraft network =
+        DraftNetwork({{{&column}}}, /*has_crosses=*/false, /*positive_share=*/0.01);
     const double inputs_per_card = static_cast<double>(network.connected_input_count) / card_count;
     if (card_count < 20'000) {
       EXPECT_GE(inputs_per_card, 50) << card_count;
