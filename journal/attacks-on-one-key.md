@@ -36,7 +36,22 @@ A step of thousands of rows still has long batches without fraud. `ingest` decla
 
 `ingest` still declares a partition's fraud-heavy batch complete, for a key that is no field of the model. The topic's share for that fell from 60% to a third.
 
-MEASUREMENTS
+## What it costs
+
+One run each, after 10,000 rows with 1.3% fraud. The model had 47 false declines among about 4,900 good rows. No other rows came between the batches.
+
+| Feed | Refused | False declines |
+|---|---|---|
+| 900 frauds of one terminal among 3,600 other rows | No | 66 |
+| Among 100 other rows; 1,000 frauds alone | No, as without guards. Both were refused before. | 1,877; 3,650 |
+| 900 chargebacks and 100 good rows, all with the terminal `unknown` | No | 1,144 |
+| That backlog with its own terminals, sorted by them, in batches of 10, 50 and 100 | After 290, 50 and 0 rows | 113, 52 and 47 |
+| Batches of 5 + 2 | After 30 chargebacks, as before | 71 |
+
+So a late backlog of one key is now learned, and raises all scores until other rows follow. It has the same rows as an attacked partition, and complete traffic comes first.
+
+`bench/ingest/measure_ingest.py --rows 1000000 --partitions 100 --discard`, alternately on three cores of an overloaded machine, took 9.2, 9.7 and 8.5 s of CPU time before, and 11.1, 9.6 and 13.7 s with 8 turns.
+The gateway's work for the masks was not measured.
 
 ## What no rule can tell
 

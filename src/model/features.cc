@@ -18,6 +18,9 @@ constexpr int kBucketMantissaBits = 2;
 // journal/field-encoding.md has the measurements behind these two.
 constexpr double kQuantileInputScale = 0.625;
 constexpr double kFineBucketsPerPosition = 4;
+// For true ids, quantiles are noise. journal/bug-draft-takes-quantity-for-id.md has the
+// measurements.
+constexpr float kMaxCategoryQuantileWeight = 0.1875;
 
 // Tells apart the inputs of a field that has several. Stored models depend on the values.
 enum class Part : uint8_t {
@@ -187,10 +190,12 @@ double FeatureEncoder::AddQuantileInputs(const Field& field, double value, Parti
   const auto hash_part = [&](Part part, double index) {
     return HashPart(field, part, static_cast<uint32_t>(index));
   };
+  const float weight =
+      field.is_numeric ? field.weight : std::min(field.weight, kMaxCategoryQuantileWeight);
   AddConnectedInput(hash_part(Part::kDeviation, 0),
-                    field.weight * ((position - kMedianPosition) / kPositionsPerDeviation), row);
+                    weight * ((position - kMedianPosition) / kPositionsPerDeviation), row);
   // An input that nearly every row has acts like a bias, and many such inputs together overshoot.
-  const double magnitude = field.weight * (1 - tied_share);
+  const double magnitude = weight * (1 - tied_share);
   const double fraction = position - std::floor(position);
   AddConnectedInput(hash_part(Part::kQuantile, position),
                     magnitude * kQuantileInputScale * (1 - fraction), row);

@@ -101,7 +101,7 @@ struct TrainRequest {
   // HashBytes(rows, HashBytes(labels)), if the parser has spared the node's thread that work.
   std::optional<uint64_t> row_hash;
   uint64_t diverse_field_mask = 0;
-  uint64_t shared_field_mask = 0;  // See model/key_fields.h.
+  uint64_t shared_field_mask = 0;  // See api/key_field_tracker.h.
 };
 
 struct TrainReply {

@@ -5,7 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness.tables import make_table, write_table
 from harness.workload import PROBE_ROWS, make_batch
 from known_issue import check_promise, known_issue
 

@@ -138,10 +138,11 @@ class ExactEncoder:
             is_numeric or re.fullmatch(r"-?\d{1,18}", self._canonicalize_category(name, value))
         ):
             position, tied_share = find_position(encoding["quantiles"], float(value))
-            magnitude, fraction = weight * (1 - tied_share), position % 1
+            scale = weight if is_numeric else min(weight, 0.1875)
+            magnitude, fraction = scale * (1 - tied_share), position % 1
             connected = self._connected_inputs
             inputs += [
-                (connected, hash_part(DEVIATION, 0), weight * ((position - 14) / 4)),
+                (connected, hash_part(DEVIATION, 0), scale * ((position - 14) / 4)),
                 (connected, hash_part(QUANTILE, position), magnitude * 0.625 * (1 - fraction)),
                 (connected, hash_part(QUANTILE, int(position) + 1), magnitude * 0.625 * fraction),
                 (self._linear_inputs, hash_part(FINE_BUCKET, position * 4), magnitude),

@@ -20,8 +20,9 @@ constexpr Duration kSettingsInterval = 1s;
 constexpr Duration kMaxLabelQueryWait = 50ms;
 // Slow gateways then still leave time for the group and the other partitions.
 constexpr Duration kMaxPlanningTime = 5s;
-// Each turn may add a batch. A turn for each row halves the throughput with 100 partitions.
-constexpr uint64_t kTurnsPerStep = 8;
+// Each turn may add a batch, and a turn for each row halves the throughput with 100 partitions.
+// With fewer, one turn of frauds would exceed the share that DeclareConcentratedBatches accepts.
+constexpr uint64_t kTurnsPerStep = 4;
 
 }  // namespace
 

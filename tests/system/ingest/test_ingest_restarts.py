@@ -6,7 +6,6 @@ import time
 import pytest
 from harness.kafka_cluster import REQUEST_KEYS
 from harness.late_labels import DAY, START
-from harness.processes import TIMEOUT_SECONDS
 from harness.tables import write_table
 
 
