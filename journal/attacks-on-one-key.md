@@ -31,7 +31,7 @@ a value of 60% of all rows passes once in about 10^9 batches.
 ## A busy topic
 
 `ingest` gave equal seconds to the lowest partition, so a busy topic was learned one partition after another. A partition without fraud then made a run of good rows, which the model also learned as one.
-The partitions now take turns in proportion to their lags. A turn for each row had [cost over half of the throughput](kafka-ingest.md#speed) with 100 partitions, so a step has 8 turns.
+The partitions now take turns in proportion to their lags. A turn for each row had [cost over half of the throughput](kafka-ingest.md#speed) with 100 partitions, so a step has 4 turns.
 A step of thousands of rows still has long batches without fraud. `ingest` declares those complete if the step's other batches have the frauds.
 
 `ingest` still declares a partition's fraud-heavy batch complete, for a key that is no field of the model. The topic's share for that fell from 60% to a third.

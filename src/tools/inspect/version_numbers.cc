@@ -44,10 +44,11 @@ void VersionNumberDetector::AddCell(std::string_view text) {
 
 bool VersionNumberDetector::HasVersionNumbers(std::string_view column_name) const {
   if (has_other_cells_ || versions_.empty()) return false;
-  if (IsVersionName(column_name)) return true;
-  // Many JSON libraries write the quantity 1.0 as 1, which a verbatim field would not recognize.
-  const auto minors = versions_ | std::views::values;
-  if (std::ranges::count(minors, 0U) != 0 && std::ranges::max(minors) < 10) return false;
+  if (const auto minors = versions_ | std::views::values; std::ranges::max(minors) < 10) {
+    if (IsVersionName(column_name)) return true;
+    // Many JSON libraries write the quantity 1.0 as 1, which a verbatim field would not recognize.
+    if (std::ranges::count(minors, 0U) != 0) return false;
+  }
   size_t successor_count = 0;
   for (const auto& [major, minor] : versions_) {
     const bool has_successor = versions_.contains({major, minor + 1});
