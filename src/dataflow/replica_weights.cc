@@ -81,4 +81,20 @@ Route PreferWeightedNodes(Route route, std::string_view weights) {
   return route;
 }
 
+void LinkAssignedNode(FailureDetector& detector, NodeId server, Route& route) {
+  const auto node = std::ranges::find(route.nodes, server);
+  if (node == route.nodes.end() || std::cmp_less(node - route.nodes.begin(), route.linked_count)) {
+    return;
+  }
+  if (server != detector.self() && !detector.HasAnswered(server)) {
+    wire::Envelope message;
+    message.mutable_ping();
+    return detector.MulticastUnwatched({&server, 1}, message);
+  }
+  std::rotate(route.nodes.begin(), node, node + 1);
+  ++route.preferred_count;
+  ++route.active_count;
+  ++route.linked_count;
+}
+
 }  // namespace neurocut::dataflow

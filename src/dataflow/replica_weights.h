@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "dataflow/failure_detector.h"
 #include "dataflow/role_assignment.h"
 #include "runtime/node_table.h"
 #include "runtime/server_set.h"
@@ -60,5 +61,10 @@ std::optional<NodeId> AssignReplica(std::span<const NodeId> replicas, std::strin
 // `route` with only the nodes that have a weight as its preferred ones. It prefers a node without
 // an open link only if no linked node has a weight.
 Route PreferWeightedNodes(Route route, std::string_view weights);
+
+// Adds `server`, which AssignReplica has chosen, to the preferred and linked nodes of `route`. All
+// linked ones may be slow, and would otherwise get its share. A dial can take seconds, so a server
+// that has never answered only gets a ping, which no timeout watches.
+void LinkAssignedNode(FailureDetector& detector, NodeId server, Route& route);
 
 }  // namespace neurocut::dataflow

@@ -73,12 +73,15 @@ void RoutedPass::StartHop() {
       SendRequest(index, stage_servers_[hop.stage_index][index]);
     } else {
       const PartitionId partition = hop.partitions[index];
-      call.hedged.emplace(
-          options_.pass_class == wire::BULK_SCORING ? router_.bulk_selector_ : router_.selector_,
-          router_.hedge_budget_, router_.routes_[partition.value()], hedge_delay,
+      Route& route = router_.routes_[partition.value()];
+      const std::optional<NodeId> first_server =
           hop.is_backward ? stage_servers_[hop.stage_index][index]
                           : AssignReplica(router_.detector_.topology().ListGroupMembers(partition),
-                                          options_.server_weights, options_.position));
+                                          options_.server_weights, options_.position);
+      if (first_server) LinkAssignedNode(router_.detector_, *first_server, route);
+      call.hedged.emplace(
+          options_.pass_class == wire::BULK_SCORING ? router_.bulk_selector_ : router_.selector_,
+          router_.hedge_budget_, route, hedge_delay, first_server);
       if (IsRetainedForwardHop()) {
         call.hedged->SetMinHedgeDelay(kGroupLatencyHedgeFactor *
                                       router_.group_latencies_[partition.value()]);

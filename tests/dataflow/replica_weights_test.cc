@@ -5,6 +5,8 @@
 #include <cmath>
 #include <random>
 
+#include "tests/simulation/fake_environment.h"
+
 namespace neurocut::dataflow {
 namespace {
 
@@ -84,6 +86,35 @@ TEST(ReplicaWeightsTest, RoutePrefersWeightedNodesWithOpenLinks) {
   EXPECT_EQ(list_preferred_nodes({0, 1, 1, 1, 1}), (std::vector{1U, 2U}));
   EXPECT_EQ(list_preferred_nodes({0, 0, 0, 1, 1}), (std::vector{3U}));
   EXPECT_EQ(list_preferred_nodes({}), (std::vector{0U, 1U, 2U}));
+}
+
+TEST(ReplicaWeightsTest, RouteGetsAnAssignedNodeOnlyAfterThatHasAnswered) {
+  FakeEnvironment environment({.groups = {2, 5}}, NodeId(9));
+  FailureDetector detector(environment);
+  Route route{{NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)}, 2, 2, 3};
+  LinkAssignedNode(detector, NodeId(1), route);
+  EXPECT_TRUE(environment.TakeMessages().empty());
+
+  LinkAssignedNode(detector, NodeId(4), route);
+  EXPECT_EQ(route.linked_count, 3);
+  const std::vector<FakeEnvironment::SentMessage> messages = environment.TakeMessages();
+  ASSERT_EQ(messages.size(), 1);
+  EXPECT_EQ(messages.front().receiver, NodeId(4));
+  EXPECT_TRUE(messages.front().message.has_ping());
+  // A slow dial must not count as a broken link.
+  for (int tick = 0; tick < 50; ++tick) {
+    environment.AdvanceTime(detector.Advance() - environment.GetTime());
+  }
+  EXPECT_FALSE(detector.IsUnreachable(NodeId(4)));
+
+  wire::Envelope reply;
+  reply.mutable_ping_reply();
+  detector.ConsumeMessage(NodeId(4), reply);
+  for (int call = 0; call < 2; ++call) LinkAssignedNode(detector, NodeId(4), route);
+  EXPECT_EQ(route.nodes, (std::vector{NodeId(4), NodeId(0), NodeId(1), NodeId(2), NodeId(3)}));
+  EXPECT_EQ(route.preferred_count, 3);
+  EXPECT_EQ(route.active_count, 3);
+  EXPECT_EQ(route.linked_count, 4);
 }
 
 }  // namespace

@@ -54,5 +54,29 @@ TEST(SlowTrainerTest, ServerInTheViewGetsNoPassesWhileItIsSlow) {
       3);
 }
 
+// The weights say that only the last trainer is fast, and most routers keep no link to it.
+TEST(SlowTrainerTest, RoutersFollowTheWeightsBeyondTheirKeptLinks) {
+  RunScenario({.partition_count = 1, .replica_count = 12}, [](Simulation& run) {
+    const NodeId fast_server(11);
+    int request_count = 0;
+    int fast_request_count = 0;
+    run.cluster.set_interceptor([&](NodeId /*sender*/, NodeId receiver, wire::Envelope& message) {
+      if (message.has_training_request()) {
+        std::string& weights = *message.mutable_training_request()->mutable_server_weights();
+        for (char& weight : weights) weight = weight == 0 ? 0 : 1;
+        weights[fast_server.value()] = static_cast<char>(255);
+      } else if (message.stage_request().is_backward()) {
+        ++request_count;
+        if (receiver == fast_server) ++fast_request_count;
+      }
+      return true;
+    });
+    for (int index = 0; index < 8; ++index) run.clients.AddProducer({.max_row_count = 200});
+    run.scheduler.RunFor(1s);
+    run.cluster.set_interceptor(nullptr);
+    EXPECT_GT(fast_request_count, request_count * 3 / 4);
+  });
+}
+
 }  // namespace
 }  // namespace neurocut::simulation
