@@ -69,8 +69,9 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
     return !trainers.Contains(router) || parts_.environment.IsUnresponsive(router);
   });
   if (is_large_cluster) {
-    plan.routers = SelectRouters(parts_.environment.topology(), parts_.environment.tuning(),
-                                 weights_, std::move(plan.routers), SumSizes(plan.batches));
+    plan.routers =
+        SelectRouters(parts_.environment.topology(), parts_.environment.tuning(), parts_.roles,
+                      weights_, std::move(plan.routers), SumSizes(plan.batches));
   }
   if (plan.routers.empty()) plan.routers = plan.view.ListServers();
   for (const NodeId router : plan.routers) {

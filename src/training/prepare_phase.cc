@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "training/commit_quorum.h"
+#include "training/large_cluster.h"
 
 namespace neurocut::training {
 namespace {
@@ -17,13 +18,18 @@ uint32_t CountOwners(const google::protobuf::RepeatedField<uint32_t>& backward_c
 }
 
 // Each further owner costs a message to every member, which only a large delta repays.
-uint32_t GetMaxOwnerCount(const runtime::Environment& environment, const AttemptPlan& plan) {
+uint32_t GetMaxOwnerCount(const runtime::Environment& environment, uint64_t step_size,
+                          size_t member_count) {
   constexpr uint64_t kSmallStepOwnerCount = 10;
   constexpr uint64_t kMinShardSize = 100;  // In standard rows for each partition: about 75 kB.
-  const uint64_t count =
-      SumSizes(plan.batches) / environment.topology().partition_count / kMinShardSize;
-  return std::min<uint64_t>(std::max(count, kSmallStepOwnerCount),
-                            environment.tuning().steps.max_owner_count);
+  constexpr uint64_t kMinLargeClusterOwnerCount = 4;
+  uint64_t count = std::max(step_size / environment.topology().partition_count / kMinShardSize,
+                            kSmallStepOwnerCount);
+  // The faster half of a group is done as soon as all of it (journal/fewer-step-messages.md).
+  if (IsLargeCluster(environment.topology())) {
+    count = std::min(count, std::max<uint64_t>(member_count / 2, kMinLargeClusterOwnerCount));
+  }
+  return std::min<uint64_t>(count, environment.tuning().steps.max_owner_count);
 }
 
 }  // namespace
@@ -47,7 +53,7 @@ PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan&
   prepare.set_timeout_scale(plan.timeout_scale);
   if (plan.base.has_rates()) *prepare.mutable_rates() = plan.base.rates();
   if (plan.rollback_id) *prepare.mutable_rollback_id() = *plan.rollback_id;
-  const uint32_t max_owner_count = GetMaxOwnerCount(environment, plan);
+  const uint64_t step_size = SumSizes(plan.batches);
   const auto is_joiner = [&](NodeId server) { return !plan.view.Contains(server); };
   for (uint32_t partition = 0; partition < topology_.partition_count; ++partition) {
     std::vector<NodeId> members = next_view.ListGroupMembers(topology_, PartitionId(partition));
@@ -68,7 +74,8 @@ PreparePhase::PreparePhase(runtime::Environment& environment, const AttemptPlan&
       prepare.add_retained_tasks()->mutable_ids()->Assign(task_ids.begin(), task_ids.end());
       contributors_.Insert(server);
     }
-    prepare.set_owner_count(std::min(CountOwners(prepare.backward_counts()), max_owner_count));
+    prepare.set_owner_count(std::min(CountOwners(prepare.backward_counts()),
+                                     GetMaxOwnerCount(environment, step_size, members.size())));
     prepare.set_joiner_count(std::ranges::count_if(members, is_joiner));
     prepare.set_is_result_held(!plan.held_versions.empty() &&
                                plan.held_versions[partition] >= Version(result.version()));
