@@ -22,12 +22,13 @@ constexpr Duration kIntervalPerServer = 400us;
 constexpr Duration kIntervalPerRow = 30us;
 constexpr Duration kAllowedDurationPerServer = 3ms;
 
-// The waits for the slowest of many servers take most of the target duration. A batch is still
-// acknowledged in time after two steps of 1.5 targets.
+// The waits for the slowest of many servers take most of the target duration. Only a backlog fills
+// such a step, and drains sooner in few long steps than in many short ones
+// (journal/fewer-step-messages.md).
 Duration GetMinAllowedDuration(const runtime::Environment& environment) {
   const Duration target = environment.tuning().steps.target_step_duration;
   return std::clamp(environment.topology().server_count() * kAllowedDurationPerServer, target,
-                    target * 3 / 2);
+                    2 * target);
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ TEST_F(StepSizerTest, StepsFollowTheTargetDurationWhenTheCostOfARowChanges) {
   }
 }
 
-TEST_F(StepSizerTest, StepsOfALargeClusterTakeHalfAsLongAgain) {
+TEST_F(StepSizerTest, StepsOfALargeClusterTakeTwiceTheTarget) {
   const FakeEnvironment environment({.groups = {40, 10}}, NodeId(1));
   StepSizer sizer(environment);
   Duration duration{};
@@ -40,7 +40,7 @@ TEST_F(StepSizerTest, StepsOfALargeClusterTakeHalfAsLongAgain) {
     duration = 250ms + 3us * static_cast<int64_t>(sizer.GetNextStepSize());
     sizer.ObserveAttempt(sizer.GetNextStepSize(), duration);
   }
-  EXPECT_NEAR(ToSeconds(duration) / ToSeconds(target_), 1.5, 0.05);
+  EXPECT_NEAR(ToSeconds(duration) / ToSeconds(target_), 2, 0.05);
 }
 
 TEST_F(StepSizerTest, StepWithOneMoreBatchStaysWithinTheRowLimitOfTheArithmetic) {
