@@ -23,6 +23,13 @@ On-time scores after the overload's first second, as a share of the passing rate
 
 Restarting the count whenever the queue has drained lowered the requests that took 100 ms in the first second from 64% to 1.6%, at a period of 60 ms.
 
+Six passes were a mistake where a pass has many messages. The figures are thousands of on-time scores a second from `simulate_load --training-load 0.05`, with one seed of 1 s.
+
+| Passes for the limit | 1 | 2 | 3 | 6 | 2, and 4 divided by a pass's requests (chosen) |
+|---|---|---|---|---|---|
+| `--partitions 8 --replicas 3 --gateways 8 --row-scale 2 --visit-ns 12 --load 3` | 40 | 40 | 37 | 22 | 39 |
+| 398 servers: `--row-scale 4 --visit-ns 50 --load 6` | 104 | 94 | 95 | 25 | 102 |
+
 | Option | Outcome |
 |---|---|
 | Forgive only the last gap | Rejected by reasoning. Another client's rare requests divide one stall into many gaps. |

@@ -14,6 +14,7 @@ constexpr Duration kMissLatency = 50ms;
 constexpr Duration kPromptReplyLatency = 100ms;
 constexpr uint64_t kProducerCount = 16;
 // 16 processes of `neurocut bench`, each of which writes to one connection every millisecond.
+constexpr uint64_t kConnectionCount = 16;  // To each gateway.
 constexpr double kClientPacketsPerSecond = 16'000;
 // As in `neurocut bench`.
 constexpr Duration kMinRetryDelay = 25ms;
@@ -76,10 +77,13 @@ void OpenLoopLoad::StartScore() {
     score.parts = runtime::SplitScoreLatency(reply->stage_times);
     last_served_time_ = std::max(last_served_time_, score.send_time);
   };
-  path_.SendRequest(gateway, packet_count, row_count,
-                    [on_reply, encoded_rows = rows.Encode()](runtime::GatewayService& service) {
-                      service.Score({encoded_rows, 1}, on_reply);
-                    });
+  path_.SendRequest(
+      gateway, packet_count, row_count,
+      [on_reply, index, encoded_rows = rows.Encode()](runtime::GatewayService& service) {
+        service.Score(
+            {.rows = encoded_rows, .row_count = 1, .connection_id = 1 + index % kConnectionCount},
+            on_reply);
+      });
 }
 
 void OpenLoopLoad::StartBatch() {

@@ -36,6 +36,8 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       return forwarder_.HandleRequests(sender, *message.mutable_forwarded_requests());
     case wire::Envelope::kForwardedReplies:
       return forwarder_.HandleReplies(sender, message.forwarded_replies());
+    case wire::Envelope::kOverloadRate:
+      return overloads_.HandleReport(sender, message.overload_rate());
     case wire::Envelope::kSegmentStored:
       return batches_.HandleSegmentStored(sender, message.segment_stored());
     case wire::Envelope::kVersionReply:
@@ -160,6 +162,7 @@ TimePoint GatewayNode::Advance() {
     routed_record_ = std::move(record);
   }
   router_.selector().set_may_use_spare_nodes(!batches_.HasBacklog());
+  overloads_.Advance();
   // In this order, what one part starts is sent by a later part in the same call.
   return std::min({forwarder_.Advance(), scores_.Advance(), queries_.Advance(), admin_.Advance(),
                    exports_.Advance(), versions_.Advance(), router_.Advance(), batches_.Advance(),

@@ -13,6 +13,7 @@
 #include "runtime/traffic_counters.h"
 #include "runtime/windowed_counts.h"
 #include "scoring/batcher.h"
+#include "scoring/overload_exchange.h"
 #include "scoring/partition_monitor.h"
 #include "scoring/score_forwarder.h"
 #include "state/export_relay.h"
@@ -88,6 +89,7 @@ class GatewayNode final : public runtime::Node, public runtime::GatewayService {
   scoring::PartitionMonitor partitions_;
   scoring::Batcher scores_;
   scoring::ScoreForwarder forwarder_{environment_, scores_};
+  scoring::OverloadExchange overloads_{environment_, scores_.live_admission()};
   training::BatchForwarder batches_;
   replication::QueryRunner queries_;
   replication::AdminRelay admin_{environment_, versions_};

@@ -19,6 +19,8 @@ constexpr double kQueueToBaseRatio = 0.2;
 constexpr double kMinQueueDelayShare = 0.1;
 // A queue is shared unless one connection has this share of it.
 constexpr double kMaxSharedQueueShare = 0.8;
+// A gateway joins an overload of the others if they get less than this share of its throughput.
+constexpr double kMinFairShare = 0.8;
 // The weight of one update in the base latency, and in the sums that show the queue.
 constexpr double kBaseLatencyWeight = 0.1;
 constexpr double kSampleWeight = 0.25;
@@ -34,6 +36,16 @@ double AdmissionController::GetAllowedLatency(double share, Duration timeout) co
                   (1 + kQueueToBaseRatio) * base_latency_);
 }
 
+double AdmissionController::GetFairShare() const {
+  const double throughput = detector_.throughput();
+  return fair_rate_ && *fair_rate_ < throughput ? *fair_rate_ / throughput : 1;
+}
+
+std::optional<double> AdmissionController::TakeOverloadRate() {
+  if (!std::exchange(has_refused_, false) || link_queue_.is_saturated()) return std::nullopt;
+  return detector_.throughput();
+}
+
 double AdmissionController::GetLimit(Duration timeout) const {
   if (!is_overloaded()) return kMaxLimit;
   // Without a queue, the drain rate shows only the admitted load.
@@ -43,6 +55,9 @@ double AdmissionController::GetLimit(Duration timeout) const {
   if (is_in_burst_) {
     limit = std::max(limit, detector_.throughput() * GetAllowedLatency(kLateLatencyShare, timeout));
   }
+  // Only the allowed queue shrinks, so the servers stay busy whatever the other gateways report.
+  const double queue_size = std::max(limit - rate * base_latency_, 0.0);
+  limit -= queue_size * (1 - GetFairShare() * GetFairShare());
   // The work in flight varies by its square root. That term also evens out the gateways' shares.
   return std::max(limit + std::sqrt(limit), kMinQueueSize);
 }
@@ -112,7 +127,10 @@ std::optional<AdmissionController::Ticket> AdmissionController::Admit(TimePoint 
   Ticket ticket{connection_id, size, timeout, now, served_size_};
   ++interval_.offered_count;
   interval_.offered_size += size;
-  if (IsOverLimit(ticket)) return std::nullopt;
+  if (IsOverLimit(ticket)) {
+    has_refused_ = true;
+    return std::nullopt;
+  }
   ++request_count_;
   Connection& connection = connections_[connection_id];
   ++connection.request_count;
@@ -196,6 +214,7 @@ bool AdmissionController::UpdateEstimates(TimePoint now) {
   // Bulk requests delay no live ones by waiting.
   interval_.has_late_queue = is_live_ && recent_samples_.late_count > recent_samples_.count / 2;
   interval_.is_queue_shared = has_queue_ && IsQueueShared();
+  interval_.exceeds_fair_rate = GetFairShare() < kMinFairShare;
   const bool was_overloaded = is_overloaded();
   if (was_overloaded && link_queue_.is_saturated() &&
       drain_rate_ < detector_.peak_throughput() / 2) {

@@ -56,6 +56,11 @@ class AdmissionController {
   // The latency of a request that finds no queue.
   Duration GetBaseLatency() const { return std::chrono::round<Duration>(base_latency_ * 1s); }
 
+  // The throughput, if a queue on the servers has caused a refusal since the last call.
+  std::optional<double> TakeOverloadRate();
+  // The throughput of the other gateways that refuse. In a queue, this one yields its excess.
+  void set_fair_rate(std::optional<double> rate) { fair_rate_ = rate; }
+
   // Each ticket must be passed to Release. Work beyond `window` waits in the gateway.
   std::optional<Ticket> Admit(TimePoint now, uint64_t connection_id, double size, Duration timeout,
                               double window = 0);
@@ -93,6 +98,8 @@ class AdmissionController {
   // `share` of the latency target or of a shorter `timeout`, in seconds. It is more on a cluster
   // that takes about as long without a queue.
   double GetAllowedLatency(double share, Duration timeout) const;
+  // The fair rate as a share of the throughput, and at most 1.
+  double GetFairShare() const;
   double GetMeanConnectionSize() const { return size_ / static_cast<double>(connections_.size()); }
   bool IsOverLimit(const Ticket& ticket) const;
   Priority ChoosePriority(double connection_size, double window) const;
@@ -119,6 +126,8 @@ class AdmissionController {
   double base_latency_ = 0;  // In seconds.
   double drain_rate_ = 0;
   bool has_queue_ = false;
+  bool has_refused_ = false;  // Since the last TakeOverloadRate.
+  std::optional<double> fair_rate_;
 };
 
 }  // namespace neurocut::scoring

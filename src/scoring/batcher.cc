@@ -8,6 +8,7 @@ namespace {
 
 constexpr int64_t kUsualBatchCount = 2;  // In flight.
 constexpr uint32_t kWindowPassCount = kUsualBatchCount + 1;
+constexpr double kMaxExtraPassCount = 4;  // In an overload (journal/bursts.md).
 // Doubled input values can activate tens of times as many neurons.
 constexpr float kLargeMagnitudeRatio = 2;
 // A row with such values is costly if it has this share of the largest live request's size, and
@@ -32,11 +33,12 @@ size_t GetMeanRowBytes(const runtime::ScoreRequest& request) {
 
 }  // namespace
 
-// In an overload, the allowed work forms several passes, which keep several servers busy even
-// while one of their passes is in transit.
+// In an overload, the allowed work forms several passes, which keep several servers busy. Each
+// pass costs its messages, so only passes of few messages may be smaller than half of that work.
 double Batcher::ClassQueue::GetFullBatchSize() const {
-  return std::clamp(context.admission.GetLimit() / (2 * kWindowPassCount), max_batch_size / 8,
-                    max_batch_size);
+  const double pass_count =
+      kUsualBatchCount + kMaxExtraPassCount / context.router.graph().request_count();
+  return std::clamp(context.admission.GetLimit() / pass_count, max_batch_size / 8, max_batch_size);
 }
 
 Batcher::Batcher(runtime::Environment& environment, replication::VersionReader& versions,

@@ -27,6 +27,7 @@ class Batcher {
           const PartitionMonitor& partitions, dataflow::Router& router);
 
   replication::VersionReader& versions() { return versions_; }
+  AdmissionController& live_admission() { return live_.context.admission; }
 
   void Score(runtime::ScoreRequest request, runtime::ReplyHandler<runtime::ScoreReply> on_reply);
   TimePoint last_cut_time() const { return live_.cut_time; }

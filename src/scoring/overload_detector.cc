@@ -19,6 +19,8 @@ constexpr double kBurstRequestCount = 8;
 // been no queue for this long.
 constexpr double kMaxCarriedShare = 0.9;
 constexpr Duration kMaxQueueGap = 1s;
+// See Interval::queue_share.
+constexpr double kLongQueueShare = 0.5;
 // Clients that use 80% of their path need this multiple of a stall's duration to catch up.
 constexpr int kCatchUpFactor = 4;
 
@@ -102,6 +104,8 @@ void OverloadDetector::Update(TimePoint now, const Interval& interval) {
     episode_.reset();
     // It follows a rising load sooner than the throughput does.
     peak_throughput_ = std::max(peak_throughput_, interval.drain_rate);
+  } else if (interval.exceeds_fair_rate && interval.queue_share > kLongQueueShare) {
+    StartOverload(now, throughput_);
   } else if (episode_ && !interval.has_drained) {
     UpdateEpisode(now, interval);
   } else {
@@ -132,7 +136,7 @@ void OverloadDetector::UpdateEpisode(TimePoint now, const Interval& interval) {
   const double growth = due_size - episode.served_size - stalled_size;
   const double excess_size = std::min(growth, due_size - carried_rate * seconds);
   // An expected overload needs only to show that a long queue has grown at all, over some time.
-  const bool is_expected = interval.queue_share > 0.5 && duration > kRateWindow / 2 &&
+  const bool is_expected = interval.queue_share > kLongQueueShare && duration > kRateWindow / 2 &&
                            (follows_overload || episode.origin == Origin::kGrowingQueue);
   const bool has_excess =
       excess_size > GetMaxExcess(is_expected ? 0 : std::max(served_rate, carried_rate));
@@ -145,11 +149,7 @@ void OverloadDetector::UpdateEpisode(TimePoint now, const Interval& interval) {
   if (may_be_burst && (has_excess || episode.origin == Origin::kBurst)) {
     StartEpisode(now, Origin::kBurst);
   } else if (has_excess || is_standing) {
-    is_overloaded_ = true;
-    queue_time_ = now;
-    peak_throughput_ = throughput_ = overload_throughput_ = served_rate;
-    excess_size_ = GetMaxExcess(served_rate);
-    episode_.reset();
+    StartOverload(now, served_rate);
   } else if (interval.queue_share < 1 &&
              episode.offered_size < std::max(episode.served_size, carried_rate * seconds)) {
     // The spare capacity of a passing load must not hide a later excess.
@@ -159,6 +159,14 @@ void OverloadDetector::UpdateEpisode(TimePoint now, const Interval& interval) {
     const bool has_grown = episode.offered_size - episode.served_size > GetMaxExcess(served_rate);
     StartEpisode(now, has_grown ? Origin::kGrowingQueue : Origin::kLastingQueue);
   }
+}
+
+void OverloadDetector::StartOverload(TimePoint now, double served_rate) {
+  is_overloaded_ = true;
+  queue_time_ = now;
+  peak_throughput_ = throughput_ = overload_throughput_ = served_rate;
+  excess_size_ = GetMaxExcess(served_rate);
+  episode_.reset();
 }
 
 void OverloadDetector::UpdateOverload(TimePoint now, const Interval& interval) {

@@ -29,10 +29,11 @@ class OverloadDetector {
     double max_excess_seconds = 0;  // A queue may grow by this much work.
     // The recent answers' mean queue delay, as a share of the one that makes them late.
     double queue_share = 0;
-    bool has_queue = false;        // Most recent answers have waited in one.
-    bool has_late_queue = false;   // They have waited for longer than the latency target.
-    bool has_drained = false;      // Less than kMinQueueSize was in flight at some time.
-    bool is_queue_shared = false;  // No one connection has nearly all that is in flight.
+    bool has_queue = false;          // Most recent answers have waited in one.
+    bool has_late_queue = false;     // They have waited for longer than the latency target.
+    bool has_drained = false;        // Less than kMinQueueSize was in flight at some time.
+    bool is_queue_shared = false;    // No one connection has nearly all that is in flight.
+    bool exceeds_fair_rate = false;  // Other gateways refuse scores at a lower throughput.
   };
 
   // With `awaits_failover`, a queue may grow for seconds at a load that the cluster has lately
@@ -87,6 +88,7 @@ class OverloadDetector {
   void AddGap(TimePoint start_time, TimePoint now);
   void StartEpisode(TimePoint now, Origin origin);
   void UpdateEpisode(TimePoint now, const Interval& interval);
+  void StartOverload(TimePoint now, double served_rate);
   void UpdateOverload(TimePoint now, const Interval& interval);
 
   const bool awaits_failover_;

@@ -27,10 +27,11 @@ std::unique_ptr<model::Network> MakeModel() {
       .value();
 }
 
-simulation::ClusterOptions MakeClusterOptions(const runtime::Tuning& tuning) {
+simulation::ClusterOptions MakeClusterOptions(const runtime::Tuning& tuning,
+                                              uint32_t gateway_count) {
   return {.partition_count = 1,
           .replica_count = kServerCount,
-          .gateway_count = 1,
+          .gateway_count = gateway_count,
           .checkpoint_interval = 1h,
           .slice_duration = 10us,
           .links = {.min_delay = 700us, .max_delay = 1400us},
@@ -57,10 +58,10 @@ size_t Client::CountAnswers(StatusCode code) const {
   return std::ranges::count(exchanges, code, &Exchange::code);
 }
 
-LoadedCluster::LoadedCluster(const runtime::Tuning& tuning, uint64_t seed)
+LoadedCluster::LoadedCluster(const runtime::Tuning& tuning, uint64_t seed, uint32_t gateway_count)
     : model_(MakeModel()),
       scheduler_(seed, nullptr),
-      cluster_(scheduler_, *model_, MakeClusterOptions(tuning)) {
+      cluster_(scheduler_, *model_, MakeClusterOptions(tuning, gateway_count)) {
   EXPECT_TRUE(scheduler_.RunUntil(
       [this] {
         return runtime::ServerSet(cluster_.decision().record().view()).ListServers().size() ==
@@ -140,8 +141,9 @@ void LoadedCluster::SendRequest(Client& client, bool is_replaced) {
   };
   runtime::ScoreRequest request = MakeScoreRequest(client.options);
   request.connection_id = client.first_connection_id + index % client.options.connection_count;
-  cluster_.CallGateway(gateway(), [&client, index, on_reply,
-                                   request = std::move(request)](runtime::GatewayService& service) {
+  const NodeId node = cluster_.topology().GetGateway(client.options.gateway_index);
+  cluster_.CallGateway(node, [&client, index, on_reply,
+                              request = std::move(request)](runtime::GatewayService& service) {
     if (client.options.producer_id.empty()) return service.Score(request, on_reply);
     service.Train(
         {client.options.producer_id, index, request.rows, std::string(request.row_count, '\0')},

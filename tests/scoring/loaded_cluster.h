@@ -21,6 +21,7 @@ struct ClientOptions {
   uint32_t inputs_per_field = 1;
   // If set, the requests of `rows_per_second` are sent together at each multiple of it.
   Duration period{};
+  uint32_t gateway_index = 0;
 };
 
 struct Exchange {
@@ -51,7 +52,7 @@ class LoadedCluster {
   static constexpr double kCapacity = 10'000;
 
   explicit LoadedCluster(const runtime::Tuning& tuning = {},
-                         uint64_t seed = simulation::GetFirstSeed());
+                         uint64_t seed = simulation::GetFirstSeed(), uint32_t gateway_count = 1);
 
   simulation::Scheduler& scheduler() { return scheduler_; }
   simulation::SimulatedCluster& cluster() { return cluster_; }

@@ -130,6 +130,23 @@ TEST(PipelinedBurstTest, WaitsBehindTheScoresOfOtherConnections) {
   }
 }
 
+// The first gateway has carried its load before, and the other's refusals keep the queue short.
+TEST(SharedOverloadTest, GatewaysRefuseSimilarShares) {
+  LoadedCluster run({}, simulation::GetFirstSeed(), /*gateway_count=*/2);
+  const Client& first = run.AddClient({.rows_per_second = 0.8 * LoadedCluster::kCapacity});
+  run.scheduler().RunFor(1s);
+  const Client& second =
+      run.AddClient({.rows_per_second = 0.8 * LoadedCluster::kCapacity, .gateway_index = 1});
+  run.scheduler().RunFor(1s);
+  const uint64_t first_start_count = first.row_count;
+  const uint64_t second_start_count = second.row_count;
+  run.FinishLoad(1s);
+  const auto first_rate = static_cast<double>(first.row_count - first_start_count);
+  const auto second_rate = static_cast<double>(second.row_count - second_start_count);
+  EXPECT_NEAR(first_rate / second_rate, 1, 0.3);
+  EXPECT_GT(first_rate + second_rate, 0.9 * LoadedCluster::kCapacity);
+}
+
 // A load balancer would otherwise move the gateway's load to others, which are overloaded too.
 TEST(ReadinessTest, ProbesAreServedInAnOverloadWithManyConnections) {
   LoadedCluster run;
