@@ -231,6 +231,7 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
   runtime::TrainRequest request{
       *std::move(parameters.producer_id), *parameters.sequence,     rows_.Encode(),
       *std::move(parameters.labels),      parameters.return_scores, parameters.only_if_first};
+  request.row_hash = HashBytes(request.rows, HashBytes(request.labels));
   request.max_step_rows = parameters.max_step_rows.value_or(0);
   request.is_complete = parameters.is_complete;
   request.last_sequence = parameters.last_sequence;

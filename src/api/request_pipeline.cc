@@ -299,6 +299,7 @@ void RequestPipeline::SubmitBody(size_t request_index, ParsedBody body, TimePoin
   } else if (auto* train = std::get_if<runtime::TrainRequest>(&body.content)) {
     const size_t row_count = train->labels.size();
     SetSize(request, row_count, train->CountBytes() + kRowOverheadBytes * row_count);
+    train->connection_id = reinterpret_cast<uintptr_t>(&session_);
     server_.service.Train(std::move(*train), MakeHandler<runtime::TrainReply>(request_index));
   } else if (body.retained && !request.has_read_fields) {
     NEUROCUT_CHECK(&request == &requests_.back());  // IsFull holds until a body is parsed.

@@ -22,11 +22,12 @@ Status LogAppender::CheckProgress() const {
 }
 
 void LogAppender::QueueRecord(const wire::Record& record) {
-  QueueBlock(storage::BlockType::kRecord, Version(record.version()), record.SerializeAsString(),
-             {});
+  queued_blocks_.push_back(
+      {{storage::BlockType::kRecord, Version(record.version()), record.SerializeAsString()}});
+  queued_byte_count_ += queued_blocks_.back().block.payload.size();
 }
 
-void LogAppender::AddSegment(const wire::Segment& segment, std::optional<NodeId> writer) {
+void LogAppender::AddSegment(wire::Segment segment, std::optional<NodeId> writer) {
   const runtime::SegmentKey key = runtime::GetSegmentKey(segment);
   LogIndex::SegmentEntry& entry = index_.InsertSegment(segment);
   if (writer) entry.writer = writer;
@@ -34,16 +35,24 @@ void LogAppender::AddSegment(const wire::Segment& segment, std::optional<NodeId>
     if (writer) ReportStored(key, *writer);
   } else if (!entry.is_queued && queued_byte_count_ < kMaxQueuedBytes) {
     entry.is_queued = true;
-    QueueBlock(storage::BlockType::kSegment, Version(segment.last_version()),
-               segment.SerializeAsString(), key);
+    queued_byte_count_ += segment.ByteSizeLong();
+    const Version last_version(segment.last_version());
+    queued_blocks_.push_back(
+        {{storage::BlockType::kSegment, last_version}, key, std::move(segment)});
   }
 }
 
-void LogAppender::QueueBlock(storage::BlockType type, Version version, std::string payload,
-                             runtime::SegmentKey key) {
-  queued_byte_count_ += payload.size();
-  queued_blocks_.push_back({type, version, std::move(payload)});
-  queued_keys_.push_back(key);
+StatusOr<std::vector<storage::LogLocation>> LogAppender::WriteBlocks(std::span<QueuedBlock> blocks,
+                                                                     storage::LogFiles& files,
+                                                                     uint64_t retention_limit) {
+  std::vector<storage::LogBlock> serialized_blocks;
+  for (auto& [block, key, segment] : blocks) {
+    serialized_blocks.push_back(
+        {block.type, block.version,
+         segment ? segment->SerializeAsString() : std::move(block.payload)});
+    segment.reset();
+  }
+  return files.Append(serialized_blocks, retention_limit);
 }
 
 void LogAppender::WriteQueuedBlocks(uint64_t retention_limit) {
@@ -51,20 +60,19 @@ void LogAppender::WriteQueuedBlocks(uint64_t retention_limit) {
   is_writing_ = true;
   write_start_time_ = environment_.GetTime();
   queued_byte_count_ = 0;
-  auto blocks = std::make_shared<std::vector<storage::LogBlock>>(std::exchange(queued_blocks_, {}));
+  auto blocks = std::make_shared<std::vector<QueuedBlock>>(std::exchange(queued_blocks_, {}));
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,
-      [this, blocks, retention_limit] { return files_.Append(*blocks, retention_limit); },
-      [this, blocks, keys = std::exchange(queued_keys_, {})](
-          StatusOr<std::vector<storage::LogLocation>> locations) {
+      [this, blocks, retention_limit] { return WriteBlocks(*blocks, files_, retention_limit); },
+      [this, blocks](StatusOr<std::vector<storage::LogLocation>> locations) {
         if (!locations.ok()) {
           return on_error_(AddContext(locations.status(), "cannot write the training log"));
         }
         is_writing_ = false;
         for (size_t index = 0; index < blocks->size(); ++index) {
-          const storage::LogBlock& block = (*blocks)[index];
+          const storage::LogBlock& block = (*blocks)[index].block;
           if (block.type == storage::BlockType::kSegment) {
-            MarkSegmentDurable(keys[index], (*locations)[index]);
+            MarkSegmentDurable((*blocks)[index].key, (*locations)[index]);
           } else {
             index_.MarkRecordDurable(block.version);
           }
@@ -87,7 +95,6 @@ void LogAppender::ReportStored(runtime::SegmentKey key, NodeId writer) {
 }
 
 void LogAppender::CheckInvariants() const {
-  NEUROCUT_CHECK(queued_blocks_.size() == queued_keys_.size());
   NEUROCUT_CHECK(queued_blocks_.empty() == (queued_byte_count_ == 0));
   // A head that is neither stored nor on its way would never be acknowledged.
   if (const wire::Record* head = index_.head(); head != nullptr && !is_writing_) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,15 +30,23 @@ class LogAppender {
   void QueueRecord(const wire::Record& record);
   // Inserts `segment` into the index, and tells `writer`, if any, once it is durable. Does not
   // queue it while the disk lags.
-  void AddSegment(const wire::Segment& segment, std::optional<NodeId> writer);
+  void AddSegment(wire::Segment segment, std::optional<NodeId> writer);
   // Has no effect during a write. `retention_limit` is in bytes.
   void WriteQueuedBlocks(uint64_t retention_limit);
 
   void CheckInvariants() const;
 
  private:
-  void QueueBlock(storage::BlockType type, Version version, std::string payload,
-                  runtime::SegmentKey key);
+  // A segment is serialized and freed by the disk job, since it may have hundreds of megabytes.
+  struct QueuedBlock {
+    storage::LogBlock block;
+    runtime::SegmentKey key;
+    std::optional<wire::Segment> segment;
+  };
+
+  static StatusOr<std::vector<storage::LogLocation>> WriteBlocks(std::span<QueuedBlock> blocks,
+                                                                 storage::LogFiles& files,
+                                                                 uint64_t retention_limit);
   void MarkSegmentDurable(runtime::SegmentKey key, storage::LogLocation location);
   void ReportStored(runtime::SegmentKey key, NodeId writer);
 
@@ -45,8 +54,7 @@ class LogAppender {
   storage::LogFiles& files_;
   LogIndex& index_;
   std::move_only_function<void(Status)> on_error_;
-  std::vector<storage::LogBlock> queued_blocks_;
-  std::vector<runtime::SegmentKey> queued_keys_;  // One for each block; used for segments only.
+  std::vector<QueuedBlock> queued_blocks_;
   uint64_t queued_byte_count_ = 0;
   bool is_writing_ = false;
   TimePoint write_start_time_;

@@ -25,6 +25,11 @@ bool AddUnknownPages(const AppliedBatchTable& applied_batch_table, const wire::L
 
 }  // namespace
 
+bool LogRepairer::IsSendingReply(NodeId peer) {
+  const std::shared_ptr<const wire::Envelope> reply = last_replies_[peer].lock();
+  return segment_receivers_.contains(peer) || (reply && environment_.IsSending(peer, *reply));
+}
+
 void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
   wire::Envelope message;
   wire::LogReply& reply = *message.mutable_log_reply();
@@ -40,7 +45,9 @@ void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
     }
   }
   std::vector<runtime::SegmentKey> keys;
-  for (const wire::SegmentId& id : request.segments()) keys.push_back(runtime::GetSegmentKey(id));
+  if (!IsSendingReply(peer)) {
+    for (const wire::SegmentId& id : request.segments()) keys.push_back(runtime::GetSegmentKey(id));
+  }
   if (reply.applied_batch_table_pages().empty() && request.has_min_applied_batch_table_version() &&
       log_.applied_batch_table().version() >= Version(request.min_applied_batch_table_version()) &&
       AddUnknownPages(log_.applied_batch_table(), request, reply)) {
@@ -58,17 +65,23 @@ void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
 
 void LogRepairer::SendReply(NodeId peer, const std::vector<runtime::SegmentKey>& keys,
                             wire::Envelope message) {
+  if (keys.empty()) return environment_.SendBulk(peer, std::move(message));
+  segment_receivers_.insert(peer);
   log_.ReadSegments(keys, [this, peer, message = std::move(message)](
                               std::vector<wire::Segment> segments) mutable {
+    segment_receivers_.erase(peer);
     for (wire::Segment& segment : segments) {
       *message.mutable_log_reply()->add_segments() = std::move(segment);
       if (message.ByteSizeLong() >= kTargetReplyBytes) break;
     }
-    environment_.Send(peer, message);
+    const auto reply = std::make_shared<const wire::Envelope>(std::move(message));
+    last_replies_[peer] = reply;
+    environment_.MulticastBulk({&peer, 1}, reply);
   });
 }
 
-void LogRepairer::HandleReply(const wire::LogReply& reply) {
+void LogRepairer::HandleReply(wire::LogReply reply) {
+  is_source_useful_ = reply.ByteSizeLong() != 0;
   for (const std::string& page : reply.applied_batch_table_pages())
     log_.AddAppliedBatchTablePage(page);
   if (wire::AppliedBatchTableSnapshot snapshot;
@@ -76,8 +89,9 @@ void LogRepairer::HandleReply(const wire::LogReply& reply) {
     log_.InstallAppliedBatchTable(snapshot);
   }
   for (const wire::Record& record : reply.records()) log_.AddRecord(record);
-  for (const wire::Segment& segment : reply.segments()) log_.AddSegment(segment, std::nullopt);
-  is_source_useful_ = reply.ByteSizeLong() != 0;
+  for (wire::Segment& segment : *reply.mutable_segments()) {
+    log_.AddSegment(std::move(segment), std::nullopt);
+  }
   next_check_time_ = environment_.GetTime() + (is_source_useful_ ? 0ms : kCheckInterval);
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <set>
 
 #include "replication/log_replica.h"
@@ -17,10 +19,12 @@ class LogRepairer {
       : environment_(environment), log_(log), peers_(peers) {}
 
   void HandleRequest(NodeId peer, const wire::LogRequest& request);
-  void HandleReply(const wire::LogReply& reply);
+  void HandleReply(wire::LogReply reply);
   TimePoint Advance(std::span<const runtime::SegmentKey> open_segments);
 
  private:
+  // A peer repeats its request while a large reply is read or sent.
+  bool IsSendingReply(NodeId peer);
   // Adds the segments of `keys` to `message`.
   void SendReply(NodeId peer, const std::vector<runtime::SegmentKey>& keys, wire::Envelope message);
 
@@ -28,6 +32,8 @@ class LogRepairer {
   LogReplica& log_;
   const PeerTracker& peers_;
   std::set<NodeId> snapshot_receivers_;  // Of the snapshots that are being serialized.
+  std::set<NodeId> segment_receivers_;   // Of the segments that are being read.
+  std::map<NodeId, std::weak_ptr<const wire::Envelope>> last_replies_;
   uint32_t source_index_ = 0;
   bool was_incomplete_ = false;
   bool is_source_useful_ = true;

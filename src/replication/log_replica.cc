@@ -95,9 +95,9 @@ void LogReplica::AddRecord(const wire::Record& record) {
   table_.ApplyRecords();
 }
 
-void LogReplica::AddSegment(const wire::Segment& segment, std::optional<NodeId> writer) {
+void LogReplica::AddSegment(wire::Segment segment, std::optional<NodeId> writer) {
   if (Version(segment.last_version()) < GetOldestKeptVersion()) return;
-  appender_.AddSegment(segment, writer);
+  appender_.AddSegment(std::move(segment), writer);
   table_.ApplyRecords();
 }
 

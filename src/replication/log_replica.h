@@ -54,7 +54,7 @@ class LogReplica {
   // Halts the node if `record` contradicts a known one.
   void AddRecord(const wire::Record& record);
   // Tells `writer`, if any, once the segment is durable. May drop it while the disk lags.
-  void AddSegment(const wire::Segment& segment, std::optional<NodeId> writer);
+  void AddSegment(wire::Segment segment, std::optional<NodeId> writer);
   // Completes the stored snapshot with the page, or keeps it for a later InstallAppliedBatchTable.
   void AddAppliedBatchTablePage(std::string_view bytes) { table_.AddPage(bytes); }
   void InstallAppliedBatchTable(const wire::AppliedBatchTableSnapshot& snapshot) {

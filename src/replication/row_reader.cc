@@ -19,7 +19,7 @@ void RowReader::HandleRead(NodeId router, wire::RowRead read, bool is_disk_stall
       [this, message, read = std::move(read)](LogReplica::SegmentLoader load_segment) {
         ReadSlices(read, load_segment, *message->mutable_row_read_reply());
       },
-      [this, message, router] { environment_.Send(router, *message); });
+      [this, message, router] { environment_.MulticastBulk({&router, 1}, message); });
 }
 
 void RowReader::ReadSlices(const wire::RowRead& read, LogReplica::SegmentLoader load_segment,

@@ -57,14 +57,14 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       if (message.heartbeat().has_head()) log_.AddRecord(message.heartbeat().head());
       return;
     case wire::Envelope::kSegment:
-      return log_.AddSegment(message.segment(), sender);
+      return log_.AddSegment(std::move(*message.mutable_segment()), sender);
     case wire::Envelope::kRowRead:
       return row_reader_.HandleRead(sender, std::move(*message.mutable_row_read()),
                                     environment_.IsDiskStalled(runtime::JobQueue::kDiskRead));
     case wire::Envelope::kLogRequest:
       return repairer_.HandleRequest(sender, message.log_request());
     case wire::Envelope::kLogReply:
-      return repairer_.HandleReply(message.log_reply());
+      return repairer_.HandleReply(std::move(*message.mutable_log_reply()));
     case wire::Envelope::kVersionRead:
       return HandleVersionRead(sender, message.version_read());
     case wire::Envelope::kExportRequest:
@@ -240,7 +240,7 @@ void ControllerNode::HandleExportStart(NodeId gateway, const wire::ExportRequest
       [this, gateway, message = std::move(message)](std::string snapshot) mutable {
         log_read_ids_.erase(message.export_reply().request_id());
         message.mutable_export_reply()->set_applied_batch_table(std::move(snapshot));
-        environment_.Send(gateway, message);
+        environment_.SendBulk(gateway, std::move(message));
       });
 }
 
@@ -251,7 +251,7 @@ void ControllerNode::HandleAppliedBatchTablePageRead(NodeId gateway,
   wire::Envelope message;
   message.mutable_export_reply()->set_request_id(request.request_id());
   message.mutable_export_reply()->mutable_applied_batch_table_page()->assign(*page);
-  environment_.Send(gateway, message);
+  environment_.SendBulk(gateway, std::move(message));
 }
 
 // A gateway repeats a read until it is answered.
@@ -272,7 +272,7 @@ void ControllerNode::HandleLogRead(NodeId gateway, wire::ExportRequest& request)
     wire::Envelope message;
     message.mutable_export_reply()->set_request_id(request_id);
     *message.mutable_export_reply()->mutable_log() = std::move(reply);
-    environment_.Send(gateway, message);
+    environment_.SendBulk(gateway, std::move(message));
   });
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/error_name.h"
+#include "base/random.h"
 #include "storage/log_files.h"
 #include "training/label_runs.h"
 
@@ -15,14 +16,28 @@ namespace {
 // Batches that arrive within an interval share a segment. It grows with the gateways, which keeps
 // each controller's log at 500 segments a second.
 constexpr Duration kWriteIntervalPerGateway = 2ms;
-constexpr uint64_t kMaxBytes = 256 << 20;
+constexpr uint64_t kMaxBytes = 256 << 20;  // In each WriteQueue.
+// A WriteQueue passes about this much to the links at a time. Only the queue is fair, and drops
+// expired batches.
+constexpr uint64_t kMaxWriteBytes = 4 << 20;
+// After this long behind busy links, a WriteQueue takes only unusually small batches.
+constexpr Duration kMaxBlockedDuration = 2s;
 constexpr size_t kMaxRequestCount = 50'000;
 // A router's read of a few batches makes a controller read their whole segments.
 constexpr uint64_t kTargetSegmentBytes = 64 << 10;
+// With the other batches of its segment, a smaller batch stays below kMinLargeMessageBytes.
+constexpr size_t kMinLargeBatchBytes = runtime::kMinLargeMessageBytes - 2 * kTargetSegmentBytes;
+constexpr size_t kBatchHeaderBytes = 32;
+// A receiver handles a message in one event, and sends no heartbeat meanwhile.
+constexpr int kMaxSubmissionsPerMessage = 512;
 
 Status MakeUnknownOutcome(std::string_view cause) {
   return MakeError(StatusCode::kDeadlineExceeded,
                    "{}; the batch may or may not have been applied, so send it again", cause);
+}
+
+Status MakeWriteOverloadError() {
+  return absl::ResourceExhaustedError("the gateway cannot write batches as fast as they arrive");
 }
 
 // For an id that is applied, or an only_if_first batch that is not the first.
@@ -79,7 +94,21 @@ Status MakeRefusal(const wire::Outcome& outcome) {
 
 }  // namespace
 
-Status BatchForwarder::CheckCapacity(const std::string& producer_id) const {
+// A producer's small batch follows its large one, which keeps them in order.
+BatchForwarder::WriteQueue& BatchForwarder::ChooseQueue(const std::string& producer_id,
+                                                        size_t byte_count) {
+  const auto usage = usages_.find(producer_id);
+  const bool follows_large_batch =
+      usage != usages_.end() && usage->second.unstored_large_queue_count != 0;
+  return byte_count >= kMinLargeBatchBytes || follows_large_batch ? large_queue_ : small_queue_;
+}
+
+bool BatchForwarder::IsOverloaded(const WriteQueue& queue) const {
+  return queue.blocked_since < environment_.GetTime() - kMaxBlockedDuration;
+}
+
+Status BatchForwarder::CheckCapacity(const std::string& producer_id, size_t byte_count,
+                                     const WriteQueue& queue) const {
   if (const auto& record = versions_.snapshot().record; record && record->is_log_full()) {
     return absl::ResourceExhaustedError(
         "the training log has nearly filled the controllers' disks or memory; it is trimmed once "
@@ -89,9 +118,14 @@ Status BatchForwarder::CheckCapacity(const std::string& producer_id) const {
   const auto found = usages_.find(producer_id);
   const Usage usage = found == usages_.end() ? Usage() : found->second;
   // A producer may hold only as much as it leaves for the others.
-  if (byte_count_ + usage.byte_count >= kMaxBytes ||
+  const uint64_t own_byte_count = usage.byte_counts.at(&queue == &large_queue_);
+  if (queue.byte_count + own_byte_count >= kMaxBytes ||
       requests_.size() + usage.request_count >= kMaxRequestCount) {
     return absl::ResourceExhaustedError("the gateway has too many batches in flight");
+  }
+  if (IsOverloaded(queue) &&
+      2 * (own_byte_count + byte_count) * queue.entries.size() > queue.unwritten_byte_count) {
+    return MakeWriteOverloadError();
   }
   const auto limit = request_limits_.find(producer_id);
   if (limit != request_limits_.end() && usage.request_count >= limit->second &&
@@ -111,18 +145,25 @@ void BatchForwarder::LimitProducer(const std::string& producer_id) {
 
 void BatchForwarder::Train(runtime::TrainRequest request,
                            runtime::ReplyHandler<runtime::TrainReply> on_reply) {
-  if (Status status = CheckCapacity(request.producer_id); !status.ok()) {
+  const size_t byte_count = kBatchHeaderBytes + request.CountBytes() + request.labels.size() +
+                            request.producer_id.size() + request.producer_metadata.size();
+  WriteQueue& queue = ChooseQueue(request.producer_id, byte_count);
+  if (Status status = CheckCapacity(request.producer_id, byte_count, queue); !status.ok()) {
     return on_reply(std::move(status));
   }
-  const size_t byte_count = request.CountBytes();
   Usage& usage = usages_[request.producer_id];
-  usage = {usage.request_count + 1, usage.byte_count + byte_count};
+  ++usage.request_count;
+  usage.byte_counts.at(&queue == &large_queue_) += byte_count;
   const uint64_t request_id = next_request_id_++;
   Request& entry = requests_[request_id];
   entry.on_reply = std::move(on_reply);
   entry.deadline = environment_.GetTime() + environment_.tuning().request_timeout;
   entry.submission.set_request_id(request_id);
   entry.submission.set_returns_logits(request.return_logits);
+  if (request.connection_id != 0) {
+    entry.submission.set_connection_id(
+        CombineHashes(environment_.self().value(), request.connection_id));
+  }
   entry.submission.set_max_step_rows(request.max_step_rows);
   *entry.submission.mutable_label_runs() = SummarizeLabels(request.labels, request.weights);
   entry.submission.mutable_label_runs()->set_is_complete(request.is_complete);
@@ -130,8 +171,15 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   entry.submission.mutable_label_runs()->set_shared_field_mask(request.shared_field_mask);
   wire::Batch& batch = entry.batch;
   entry.byte_count = byte_count;
-  byte_count_ += byte_count;
-  uint64_t encoded_hash = HashBytes(request.rows, HashBytes(request.labels));
+  entry.queue = &queue;
+  uint64_t& finish_time = usage.virtual_finish_times.at(&queue == &large_queue_);
+  entry.virtual_finish_time = finish_time = std::max(finish_time, queue.virtual_time) + byte_count;
+  queue.byte_count += byte_count;
+  // Steps go on while a large batch is written.
+  entry.lifetime_scale =
+      std::clamp<size_t>(byte_count / kMaxWriteBytes, 1, kMaxSegmentLifetimeScale);
+  uint64_t encoded_hash =
+      request.row_hash ? *request.row_hash : HashBytes(request.rows, HashBytes(request.labels));
   if (!request.weights.empty()) encoded_hash = HashBytes(ViewBytes(request.weights), encoded_hash);
   if (request.last_sequence > request.sequence) {
     encoded_hash = HashBytes(ViewBytes(std::array{*request.last_sequence}), encoded_hash);
@@ -152,7 +200,30 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   batch.set_labels(std::move(request.labels));
   batch.mutable_weights()->Assign(request.weights.begin(), request.weights.end());
   *entry.submission.mutable_batch() = storage::CopyWithoutRows(batch);
-  unwritten_request_ids_.push_back(request_id);
+  SetPhase(entry, Phase::kUnwritten);
+}
+
+void BatchForwarder::SetPhase(Request& request, Phase phase) {
+  const Phase old_phase = std::exchange(request.phase, phase);
+  const uint64_t request_id = request.submission.request_id();
+  const auto count_change = [&](Phase counted_phase) {
+    return (phase == counted_phase) - (old_phase == counted_phase);
+  };
+  WriteQueue& queue = *request.queue;
+  if (old_phase == Phase::kUnwritten)
+    queue.entries.erase({request.virtual_finish_time, request_id});
+  if (old_phase == Phase::kWriting) writing_request_ids_.erase(request_id);
+  if (phase == Phase::kUnwritten) queue.entries.emplace(request.virtual_finish_time, request_id);
+  if (phase == Phase::kWriting) writing_request_ids_.insert(request_id);
+  queue.unwritten_byte_count += count_change(Phase::kUnwritten) * request.byte_count;
+  if (queue.entries.empty()) queue.blocked_since = kDistantFuture;
+  Usage& usage = usages_.at(request.submission.batch().producer_id());
+  if (&queue == &small_queue_) {
+    usage.unwritten_small_queue_count += count_change(Phase::kUnwritten);
+  } else {
+    usage.unstored_large_queue_count -= count_change(Phase::kDurable);
+    writing_large_queue_count_ += count_change(Phase::kWriting);
+  }
 }
 
 Version BatchForwarder::GetKnownVersion() const {
@@ -172,61 +243,105 @@ bool BatchForwarder::AreCommitsStalled() {
 }
 
 TimePoint BatchForwarder::WriteSegments() {
-  if (AreCommitsStalled() || unwritten_request_ids_.empty()) return kDistantFuture;
-  const TimePoint due_time =
-      write_time_ + environment_.topology().gateway_count * kWriteIntervalPerGateway;
-  if (environment_.GetTime() < due_time) return due_time;
-  write_time_ = environment_.GetTime();
-  std::vector<Request*> requests;
-  for (const uint64_t request_id : std::exchange(unwritten_request_ids_, {})) {
-    const auto found = requests_.find(request_id);
-    if (found != requests_.end()) requests.push_back(&found->second);
+  const auto has_unwritten_requests = [this] {
+    return !small_queue_.entries.empty() || !large_queue_.entries.empty();
+  };
+  if (AreCommitsStalled()) {
+    small_queue_.blocked_since = large_queue_.blocked_since = kDistantFuture;
+    return kDistantFuture;
   }
+  if (!has_unwritten_requests()) return kDistantFuture;
+  const Duration interval = environment_.topology().gateway_count * kWriteIntervalPerGateway;
+  if (environment_.GetTime() < write_time_ + interval) return write_time_ + interval;
+  write_time_ = environment_.GetTime();
+  WriteQueuedBatches(small_queue_);
+  WriteQueuedBatches(large_queue_);
+  return has_unwritten_requests() ? write_time_ + interval : kDistantFuture;
+}
+
+void BatchForwarder::WriteQueuedBatches(WriteQueue& queue) {
+  if (queue.entries.empty()) return;
+  queue.blocked_since = std::min(queue.blocked_since, write_time_);
+  const bool is_large_queue = &queue == &large_queue_;
+  if (const auto message = queue.last_message.lock();
+      (message && segments_.IsSending(*message)) ||
+      (is_large_queue && writing_large_queue_count_ != 0)) {
+    return;
+  }
+  // A producer's batches must be stored in order, and a link lets small messages overtake.
+  const auto may_overtake = [&](const Request& request, const Request* previous) {
+    const Usage& usage = usages_.at(request.submission.batch().producer_id());
+    return usage.unwritten_small_queue_count != 0 ||
+           (previous != nullptr && previous->byte_count >= kMinLargeBatchBytes &&
+            request.byte_count < runtime::kMinLargeMessageBytes);
+  };
+  std::vector<Request*> requests;
+  for (uint64_t byte_count = 0; const auto& [finish_time, request_id] : queue.entries) {
+    Request& request = requests_.at(request_id);
+    const Request* previous = requests.empty() ? nullptr : requests.back();
+    if (byte_count >= kMaxWriteBytes || (is_large_queue && may_overtake(request, previous))) break;
+    byte_count += request.byte_count;
+    // Its finish time would put a new small batch behind all others of this one's size.
+    queue.virtual_time = std::max(queue.virtual_time + request.byte_count / queue.entries.size(),
+                                  finish_time - request.byte_count);
+    requests.push_back(&request);
+  }
+  for (size_t begin = 0, end = 0; begin < requests.size(); begin = end) {
+    for (size_t byte_count = 0; end < requests.size() && byte_count < kTargetSegmentBytes; ++end) {
+      byte_count += requests[end]->byte_count;
+    }
+    WriteSegment(std::span(requests).subspan(begin, end - begin));
+    queue.last_message = requests[begin]->segment;
+  }
+}
+
+void BatchForwarder::WriteSegment(std::span<Request* const> requests) {
+  wire::Segment segment;
   uint32_t lifetime_scale = 1;
-  for (const Request* request : requests)
+  for (Request* request : requests) {
     lifetime_scale = std::max(lifetime_scale, request->lifetime_scale);
+    if (request->segment) {
+      *segment.add_batches() = request->segment->segment().batches(request->submission.position());
+    } else {
+      *segment.add_batches() = std::move(request->batch);
+    }
+  }
   const uint64_t last_version =
       GetKnownVersion().value() +
       lifetime_scale * environment_.tuning().steps.segment_lifetime_versions;
-  for (size_t begin = 0, end = 0; begin < requests.size(); begin = end) {
-    wire::Segment segment;
-    segment.set_last_version(last_version);
-    for (size_t byte_count = 0; end < requests.size() && byte_count < kTargetSegmentBytes; ++end) {
-      *segment.add_batches() = requests[end]->batch;
-      byte_count += requests[end]->byte_count;
-    }
-    const wire::SegmentId id = segments_.WriteSegment(std::move(segment));
-    for (size_t index = begin; index < end; ++index) {
-      Request& request = *requests[index];
-      NEUROCUT_CHECK(request.phase == Phase::kUnwritten);
-      request.phase = Phase::kWriting;
-      writing_request_ids_.insert(request.submission.request_id());
-      *request.submission.mutable_segment() = id;
-      request.submission.set_position(index - begin);
-      request.submission.set_last_version(last_version);
-      ScheduleSubmission(request, write_time_ + environment_.tuning().steps.resubmission_delay);
-    }
+  segment.set_last_version(last_version);
+  const wire::SegmentId id = segments_.WriteSegment(std::move(segment));
+  for (uint32_t position = 0; Request * request : requests) {
+    NEUROCUT_CHECK(request->phase == Phase::kUnwritten);
+    SetPhase(*request, Phase::kWriting);
+    request->segment = segments_.GetMessage(id);
+    *request->submission.mutable_segment() = id;
+    request->submission.set_position(position++);
+    request->submission.set_last_version(last_version);
+    ScheduleRewrite(*request);
   }
-  return kDistantFuture;
 }
 
 void BatchForwarder::HandleSegmentStored(NodeId controller, const wire::SegmentId& id) {
   if (!segments_.HandleStored(controller, id)) return;
-  std::erase_if(writing_request_ids_, [&](uint64_t request_id) {
-    Request& request = requests_.at(request_id);
-    if (request.submission.segment().number() != id.number()) return false;
-    request.phase = Phase::kDurable;
+  for (auto next = writing_request_ids_.begin(); next != writing_request_ids_.end();) {
+    Request& request = requests_.at(*next++);
+    if (request.submission.segment().number() != id.number()) continue;
+    SetPhase(request, Phase::kDurable);
     ScheduleSubmission(request, environment_.GetTime());
-    return true;
-  });
+  }
+}
+
+void BatchForwarder::ScheduleRewrite(Request& request) {
+  ScheduleSubmission(request, environment_.GetTime() +
+                                  environment_.tuning().steps.resubmission_delay +
+                                  GetSegmentWriteAllowance(request.byte_count));
 }
 
 void BatchForwarder::Rewrite(Request& request) {
   if (request.phase == Phase::kWriting) segments_.CancelWrite(request.submission.segment());
-  request.phase = Phase::kUnwritten;
-  writing_request_ids_.erase(request.submission.request_id());
+  SetPhase(request, Phase::kUnwritten);
   ScheduleSubmission(request, kDistantFuture);
-  unwritten_request_ids_.push_back(request.submission.request_id());
 }
 
 void BatchForwarder::ScheduleSubmission(Request& request, TimePoint time) {
@@ -243,12 +358,12 @@ void BatchForwarder::ResubmitAll() {
 
 void BatchForwarder::ExpireRequests() {
   const TimePoint now = environment_.GetTime();
-  const size_t request_count = requests_.size();
   while (!requests_.empty() && requests_.begin()->second.deadline <= now) {
-    Answer(requests_.begin(), MakeUnknownOutcome("no step committed within the timeout"));
+    const Request& request = requests_.begin()->second;
+    Answer(requests_.begin(), !request.segment && IsOverloaded(*request.queue)
+                                  ? MakeWriteOverloadError()
+                                  : MakeUnknownOutcome("no step committed within the timeout"));
   }
-  if (requests_.size() == request_count) return;
-  std::erase_if(unwritten_request_ids_, [this](uint64_t id) { return !requests_.contains(id); });
 }
 
 void BatchForwarder::SubmitBatches() {
@@ -261,20 +376,24 @@ void BatchForwarder::SubmitBatches() {
   }
   std::ranges::sort(due_ids);  // A producer's batches are submitted in the order of their arrival.
   wire::Envelope message;
+  const auto send_submissions = [&] {
+    *message.mutable_submissions()->mutable_seen_record() = versions_.seen_record_id();
+    environment_.Send(relay_.value_or(locator_.coordinator()), std::exchange(message, {}));
+  };
   for (const uint64_t request_id : due_ids) {
     Request& request = requests_.at(request_id);
     if (request.phase == Phase::kWriting) {
-      Rewrite(request);  // The controllers drop a segment that has expired on its way.
+      // The controllers drop a segment that has expired on its way.
+      segments_.IsSending(*request.segment) ? ScheduleRewrite(request) : Rewrite(request);
       continue;
     }
     NEUROCUT_CHECK(request.phase == Phase::kDurable);
     *message.mutable_submissions()->add_submissions() = request.submission;
     ++request.open_submission_count;
     ScheduleSubmission(request, now + environment_.tuning().steps.resubmission_delay);
+    if (message.submissions().submissions_size() == kMaxSubmissionsPerMessage) send_submissions();
   }
-  if (!message.has_submissions()) return;
-  *message.mutable_submissions()->mutable_seen_record() = versions_.seen_record_id();
-  environment_.Send(relay_.value_or(locator_.coordinator()), message);
+  if (message.has_submissions()) send_submissions();
 }
 
 bool BatchForwarder::HasBacklog() const {
@@ -312,7 +431,7 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome,
   Request& request = found->second;
   request.open_submission_count -= 1 + outcome.repeat_count();
   const bool is_only_submission = request.open_submission_count == 0;
-  if (outcome.is_backlog_full()) LimitProducer(request.batch.producer_id());
+  if (outcome.is_backlog_full()) LimitProducer(request.submission.batch().producer_id());
   switch (outcome.kind()) {
     case wire::Outcome::DUPLICATE:
       // This request's own earlier submission may be what was applied, and its answer lost.
@@ -330,7 +449,7 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome,
       if (!is_only_submission) return Answer(found, MakeUnknownOutcome("the coordinator changed"));
       [[fallthrough]];
     case wire::Outcome::CONFLICT:
-      return Answer(found, MakeConflict(outcome, request.batch));
+      return Answer(found, MakeConflict(outcome, request.submission.batch()));
     case wire::Outcome::LIMIT_EXCEEDED:
     case wire::Outcome::SEARCH_OUTDATED:
     case wire::Outcome::OVERLOADED:
@@ -357,19 +476,17 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome,
 }
 
 void BatchForwarder::Answer(RequestMap::iterator request, StatusOr<runtime::TrainReply> reply) {
-  ScheduleSubmission(request->second, kDistantFuture);
-  writing_request_ids_.erase(request->first);
   auto node = requests_.extract(request);
+  Request& entry = node.mapped();
+  ScheduleSubmission(entry, kDistantFuture);
   // Any other batch of that segment is then written again.
-  if (node.mapped().phase == Phase::kWriting) {
-    segments_.CancelWrite(node.mapped().submission.segment());
-  }
-  const wire::Batch& batch = node.mapped().batch;
-  byte_count_ -= node.mapped().byte_count;
-  const auto usage = usages_.find(batch.producer_id());
-  usage->second.byte_count -= node.mapped().byte_count;
+  if (entry.phase == Phase::kWriting) segments_.CancelWrite(entry.submission.segment());
+  SetPhase(entry, Phase::kDurable);
+  entry.queue->byte_count -= entry.byte_count;
+  const auto usage = usages_.find(entry.submission.batch().producer_id());
+  usage->second.byte_counts.at(entry.queue == &large_queue_) -= entry.byte_count;
   if (--usage->second.request_count == 0) usages_.erase(usage);
-  node.mapped().on_reply(std::move(reply));
+  entry.on_reply(std::move(reply));
 }
 
 }  // namespace neurocut::training

@@ -2,10 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 
 #include "replication/coordinator_locator.h"
@@ -43,10 +46,24 @@ class BatchForwarder {
  private:
   enum class Phase { kUnwritten, kWriting, kDurable };
 
+  // Large batches have a queue of their own, so that they delay no other producer's small ones.
+  struct WriteQueue {
+    // The requests in Phase::kUnwritten, as virtual finish times and ids. So all producers get the
+    // same rate of busy links.
+    std::set<std::pair<uint64_t, uint64_t>> entries;
+    uint64_t virtual_time = 0;  // In bytes.
+    uint64_t unwritten_byte_count = 0;
+    std::weak_ptr<const wire::Envelope> last_message;
+    TimePoint blocked_since = kDistantFuture;  // Since then, each write has left requests behind.
+    uint64_t byte_count = 0;                   // Of its requests in all phases.
+  };
   struct Request {
-    Phase phase = Phase::kUnwritten;
-    wire::Batch batch;
-    size_t byte_count = 0;  // TrainRequest::CountBytes.
+    Phase phase = Phase::kDurable;  // Only SetPhase changes it. No index has this phase.
+    WriteQueue* queue = nullptr;
+    uint64_t virtual_finish_time = 0;
+    wire::Batch batch;                              // Until the first write.
+    std::shared_ptr<const wire::Envelope> segment;  // Has the batch from then on.
+    size_t byte_count = 0;                          // About what the batch adds to a segment.
     wire::Submission submission;
     runtime::ReplyHandler<runtime::TrainReply> on_reply;
     TimePoint deadline;
@@ -60,18 +77,30 @@ class BatchForwarder {
   // Of one producer's requests.
   struct Usage {
     size_t request_count = 0;
-    uint64_t byte_count = 0;
+    // In small_queue_ and large_queue_.
+    std::array<uint64_t, 2> byte_counts{};
+    std::array<uint64_t, 2> virtual_finish_times{};
+    size_t unwritten_small_queue_count = 0;
+    size_t unstored_large_queue_count = 0;  // Before Phase::kDurable.
   };
   using RequestMap = std::map<uint64_t, Request>;
 
-  Status CheckCapacity(const std::string& producer_id) const;
+  WriteQueue& ChooseQueue(const std::string& producer_id, size_t byte_count);
+  bool IsOverloaded(const WriteQueue& queue) const;
+  Status CheckCapacity(const std::string& producer_id, size_t byte_count,
+                       const WriteQueue& queue) const;
+  void SetPhase(Request& request, Phase phase);
   // Call it before the refused request is answered.
   void LimitProducer(const std::string& producer_id);
   Version GetKnownVersion() const;
   bool AreCommitsStalled();
   TimePoint WriteSegments();
+  // Writes the first requests of `queue`, unless its links are busy.
+  void WriteQueuedBatches(WriteQueue& queue);
+  void WriteSegment(std::span<Request* const> requests);
   void ExpireRequests();
   void SubmitBatches();
+  void ScheduleRewrite(Request& request);
   void Rewrite(Request& request);
   void HandleOutcome(const wire::Outcome& outcome, std::optional<Version> last_rollback_version);
   void ScheduleSubmission(Request& request, TimePoint time);
@@ -84,7 +113,9 @@ class BatchForwarder {
   SegmentWriter segments_;
   uint64_t next_request_id_;
   RequestMap requests_;  // By id, and so by age.
-  uint64_t byte_count_ = 0;
+  WriteQueue small_queue_;
+  WriteQueue large_queue_;
+  size_t writing_large_queue_count_ = 0;            // Requests of large_queue_ in Phase::kWriting.
   absl::flat_hash_map<std::string, Usage> usages_;  // Of the producers in requests_.
   // A producer that has found the coordinator's backlog full may only replace its answered requests
   // until `limit_end_time_`. Its other batches are refused before they are written to the log.
@@ -94,9 +125,8 @@ class BatchForwarder {
   // each segment took a twelfth of a busy gateway's event loop (journal/one-machine-limits.md).
   std::set<std::pair<TimePoint, uint64_t>> submit_times_;
   std::set<uint64_t> writing_request_ids_;  // Those in Phase::kWriting.
-  std::vector<uint64_t> unwritten_request_ids_;
-  TimePoint write_time_ = kDistantPast;  // Of the last segment.
-  Version outcome_version_;              // The newest that the coordinator has named.
+  TimePoint write_time_ = kDistantPast;     // Of the last segment.
+  Version outcome_version_;                 // The newest that the coordinator has named.
   std::optional<Version> last_known_version_;
   TimePoint version_change_time_ = kDistantPast;  // When last_known_version_ became known.
 };

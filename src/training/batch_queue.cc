@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/bytes.h"
 #include "model/rows.h"
 #include "replication/applied_batch_table_admission.h"
 
@@ -13,13 +14,16 @@ namespace {
 
 // A burst may exceed max_waiting_size, which understates the capacity of a cluster that was idle.
 constexpr uint64_t kMaxBurstRows = 2 * model::kMaxRowsPerRequest;
+constexpr uint64_t kMaxBurstRowsPerServer = 400;  // Applies if it gives more.
 constexpr Duration kMaxBurstDuration = 2s;
 constexpr uint64_t kMaxUnassignedAnswers = 100'000;
 constexpr size_t kMaxWaitersPerBatch = 64;
 constexpr int64_t kMaxWaitingThrottledBatches = 4;
-// A batch with a segment of its own takes about 30 bytes of the record, which must fit the
+// The coordinator forms and commits a step in single events, and sends no heartbeat meanwhile. A
+// batch with a segment of its own also takes about 30 bytes of the record, which must fit the
 // register.
-constexpr size_t kMaxBatchesPerStep = 32'768;
+constexpr size_t kMaxBatchesPerStep = 8192;
+constexpr size_t kMaxWaitingBatches = 4 * kMaxBatchesPerStep;
 
 // Applies LoggedBatch::max_step_rows to one step.
 class StepRowLimits {
@@ -129,6 +133,8 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
                         submission.returns_logits(),
                         Conditions(batch)};
     BatchKey key(batch.producer_id(), batch.sequence());
+    const uint64_t connection_id = submission.connection_id() != 0 ? submission.connection_id()
+                                                                   : HashBytes(batch.producer_id());
     // A batch without rows also counts, so that the backlog bounds their number.
     const uint64_t size =
         estimator_.EstimateSize(std::max(batch.row_count(), 1U), batch.row_byte_count());
@@ -151,36 +157,65 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
     } else if (const std::string_view reason = GetPauseReason(batch.producer_id());
                !reason.empty()) {
       AddOutcome(refusals, waiter, wire::Outcome::PAUSED).mutable_message()->assign(reason);
-    } else if (const Status status = CheckCapacity(batch.producer_id(), size, max_waiting_size);
+    } else if (const Status status = CheckCapacity(batch.producer_id(), connection_id, size,
+                                                   UpdateBurstLimit(max_waiting_size));
                !status.ok()) {
       refuse(waiter, GetMessage(status), /*is_backlog_full=*/true);
     } else {
       waiters_[std::move(key)] = {waiter};
       if (waiting_.empty()) backlog_start_time_ = environment_.GetTime();
       uint64_t& finish_time = backlogs_[batch.producer_id()].virtual_finish_time;
-      finish_time = std::max(finish_time, virtual_time_) + size;
+      uint64_t& connection_finish_time = connection_backlogs_[connection_id].virtual_finish_time;
+      connection_finish_time = std::max(connection_finish_time, virtual_time_) + size;
+      finish_time = std::max(std::max(finish_time, virtual_time_) + size, connection_finish_time);
       const auto entry = waiting_.emplace(
           finish_time,
           LoggedBatch{std::move(batch), runtime::GetSegmentKey(submission.segment()),
                       submission.position(), Version(submission.last_version()), size,
                       submission.max_step_rows(), std::move(*submission.mutable_label_runs())});
+      entry->second.connection_id = connection_id;
+      entry->second.arrival_time = environment_.GetTime();
       CountWaiting(entry->second, 1);
     }
   }
   for (const auto& [receiver, message] : refusals) environment_.Send(receiver, message);
 }
 
-Status BatchQueue::CheckCapacity(const std::string& producer_id, uint64_t size,
-                                 uint64_t max_waiting_size) const {
-  if (environment_.GetTime() < backlog_start_time_ + kMaxBurstDuration) {
-    max_waiting_size = std::max(max_waiting_size, kMaxBurstRows);
+// A limit that still grows understates the capacity too, as in a new cluster's first steps.
+uint64_t BatchQueue::UpdateBurstLimit(uint64_t max_waiting_size) {
+  const TimePoint now = environment_.GetTime();
+  growth_base_size_ = std::min(growth_base_size_, max_waiting_size);
+  if (max_waiting_size > growth_base_size_ * 3 / 2) {
+    growth_base_size_ = max_waiting_size;
+    growth_time_ = now;
   }
-  const auto found = backlogs_.find(producer_id);
-  const Backlog backlog = found == backlogs_.end() ? Backlog() : found->second;
+  if (now >= std::max(backlog_start_time_, growth_time_) + kMaxBurstDuration) {
+    return max_waiting_size;
+  }
+  return std::max({max_waiting_size, kMaxBurstRows,
+                   kMaxBurstRowsPerServer * environment_.topology().server_count()});
+}
+
+Status BatchQueue::CheckCapacity(const std::string& producer_id, uint64_t connection_id,
+                                 uint64_t size, uint64_t max_waiting_size) const {
+  const auto get_backlog = [](const auto& backlogs, const auto& key) {
+    const auto found = backlogs.find(key);
+    return found == backlogs.end() ? Backlog() : found->second;
+  };
+  const Backlog backlog = get_backlog(backlogs_, producer_id);
+  const Backlog connection = get_backlog(connection_backlogs_, connection_id);
+  // Many ids on one connection have one share, and so has one id on many connections.
+  const uint64_t share_count = std::min(backlogs_.size(), connection_backlogs_.size());
   if (waiting_size_ >= max_waiting_size &&
-      (backlog.size + size) * backlogs_.size() > max_waiting_size) {
+      (std::max(backlog.size, connection.size) + size) * share_count > max_waiting_size) {
     return MakeError(StatusCode::kResourceExhausted, "the training backlog is full, with {} rows",
                      waiting_row_count_);
+  }
+  if (waiting_.size() >= kMaxWaitingBatches &&
+      (std::max(backlog.batch_count, connection.batch_count) + 1) * share_count >
+          kMaxWaitingBatches) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the training backlog is full, with {} batches", waiting_.size());
   }
   if (backlog.batch_count >= kMaxWaitingThrottledBatches && IsThrottled(producer_id)) {
     return absl::ResourceExhaustedError(
@@ -211,10 +246,37 @@ bool BatchQueue::IsThrottled(const std::string& producer_id) const {
 void BatchQueue::CountWaiting(const LoggedBatch& batch, int64_t sign) {
   waiting_row_count_ += sign * batch.header.row_count();
   waiting_size_ += sign * batch.size;
-  Backlog& backlog = backlogs_[batch.header.producer_id()];
-  backlog.size += sign * batch.size;
-  backlog.batch_count += sign;
-  if (backlog.batch_count == 0) backlogs_.erase(batch.header.producer_id());
+  const auto update_backlog = [&](auto& backlogs, const auto& key) {
+    Backlog& backlog = backlogs[key];
+    backlog.size += sign * batch.size;
+    backlog.batch_count += sign;
+    if (backlog.batch_count == 0) backlogs.erase(key);
+  };
+  update_backlog(backlogs_, batch.header.producer_id());
+  update_backlog(connection_backlogs_, batch.connection_id);
+}
+
+// The backlog's limit follows the cost of earlier rows, so it can admit more than the next steps
+// learn in time. A refusal then tells the client more than its timeout would. Each producer's first
+// batch keeps its turn, or a large one might never get one. Batches with max_step_rows keep their
+// order, and returned ones their bisection.
+void BatchQueue::RefuseOverdueBatches() {
+  const TimePoint min_arrival_time =
+      environment_.GetTime() - environment_.tuning().request_timeout * 3 / 4;
+  if (backlog_start_time_ >= min_arrival_time) return;
+  absl::flat_hash_set<std::string> producer_ids;
+  for (auto next = waiting_.upper_bound(0); next != waiting_.end();) {
+    const auto entry = next++;
+    const LoggedBatch& batch = entry->second;
+    if (batch.arrival_time >= min_arrival_time || batch.max_step_rows != 0 ||
+        producer_ids.insert(batch.header.producer_id()).second) {
+      continue;
+    }
+    Reject(unassigned_answers_, batch.header, wire::Outcome::OVERLOADED,
+           "the training backlog is too long to learn this batch in time");
+    CountWaiting(batch, -1);
+    waiting_.erase(entry);
+  }
 }
 
 bool BatchQueue::AnswerFromAppliedBatchTable(const wire::Batch& batch,
@@ -321,6 +383,7 @@ std::vector<LoggedBatch> BatchQueue::TakeBatches(uint64_t max_size) {
     }
   }
   ReturnBatches(std::move(postponed));
+  RefuseOverdueBatches();
   failed_batch_count_ =
       waiting_.empty() ? 0 : failed_batch_count_ - std::min(failed_batch_count_, taken.size());
   return taken;

@@ -58,17 +58,19 @@ class BatchQueue {
   }
   void HoldBatch(LoggedBatch batch);
 
-  // While `max_waiting_size` or more standard rows are waiting, it refuses the batches that would
-  // give their producer more than an equal share. For 2 s after the queue was empty, that limit is
-  // at least 20,000. An applied batch table that is behind `head_version` may lack a rollback, so
-  // a resent batch then waits for TakeBatches.
+  // While `max_waiting_size` or more standard rows are waiting, or too many batches, it refuses the
+  // batches that would give their producer or their connection more than an equal share. For 2 s
+  // after the queue was empty or that limit has grown, it is at least 20,000. An applied batch
+  // table that is behind `head_version` may lack a rollback, so a resent batch then waits for
+  // TakeBatches.
   void Submit(NodeId gateway, wire::Submissions& submissions, uint64_t max_waiting_size,
               Version head_version = {});
 
   // Removes the next batches that fit in `max_size`, or one that does not. The applied batch
   // table must be at the newest version. Each must later be passed to ReturnBatches or AnswerBatch.
   // After a bisection has refused a batch, this returns nothing until AssignAnswers: the refusal
-  // gets an empty step, so commits go on even if every batch fails.
+  // gets an empty step, so commits go on even if every batch fails. It refuses remaining batches
+  // that are about to time out.
   std::vector<LoggedBatch> TakeBatches(uint64_t max_size);
   void ReturnBatches(std::vector<LoggedBatch> batches);
   // Call after ReturnBatches of a step that the servers cannot compute, with its batch count. The
@@ -121,8 +123,11 @@ class BatchQueue {
   // A waiter with another content or condition than `batch` gets OVERLOADED instead of `kind`.
   static void AddRefusal(Answers& answers, const Waiter& waiter, const wire::Batch& batch,
                          wire::Outcome::Kind kind, std::string_view reason);
-  Status CheckCapacity(const std::string& producer_id, uint64_t size,
+  // Returns the limit that applies now.
+  uint64_t UpdateBurstLimit(uint64_t max_waiting_size);
+  Status CheckCapacity(const std::string& producer_id, uint64_t connection_id, uint64_t size,
                        uint64_t max_waiting_size) const;
+  void RefuseOverdueBatches();
   // Answers the batch if the applied batch table settles it, and returns whether it did.
   bool AnswerFromAppliedBatchTable(const wire::Batch& batch, std::span<const Waiter> waiters);
   void Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,
@@ -135,13 +140,17 @@ class BatchQueue {
   runtime::Environment& environment_;
   const replication::AppliedBatchTable& applied_batch_table_;
   const dataflow::WorkEstimator& estimator_;
-  // By virtual finish time, so that all producers get the same rate. Returned batches have 0.
+  // By virtual finish time, so that all producers, and all connections, get the same rate. Returned
+  // batches have 0.
   std::multimap<uint64_t, LoggedBatch> waiting_;
   uint64_t virtual_time_ = 0;  // Every batch that is submitted from now on finishes later.
   TimePoint backlog_start_time_ = kDistantPast;  // When a submission last found waiting_ empty.
+  TimePoint growth_time_ = kDistantPast;         // When max_waiting_size last grew by half.
+  uint64_t growth_base_size_ = UINT64_MAX;       // The lowest max_waiting_size since then.
   uint64_t waiting_row_count_ = 0;
   uint64_t waiting_size_ = 0;
   absl::flat_hash_map<std::string, Backlog> backlogs_;  // Of the producers with waiting batches.
+  absl::flat_hash_map<uint64_t, Backlog> connection_backlogs_;  // Likewise.
   // For each batch that is waiting or in a step.
   absl::flat_hash_map<BatchKey, std::vector<Waiter>> waiters_;
   // A row over the work limit costs as much as a thousand others, so the producers that have lately

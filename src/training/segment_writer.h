@@ -2,7 +2,7 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
+#include <memory>
 #include <vector>
 
 #include "runtime/environment.h"
@@ -11,6 +11,9 @@ namespace neurocut::training {
 
 // No segment lives longer than this many times StepTuning::segment_lifetime_versions.
 inline constexpr uint32_t kMaxSegmentLifetimeScale = 16;
+
+// How long a slow disk may take for a segment of `byte_count` bytes, beyond a small one.
+inline Duration GetSegmentWriteAllowance(size_t byte_count) { return byte_count / 20'000 * 1ms; }
 
 // Writes segments to the controllers' logs, until a majority has synced each.
 class SegmentWriter {
@@ -21,6 +24,12 @@ class SegmentWriter {
 
   // Gives `segment` its id, and returns that.
   wire::SegmentId WriteSegment(wire::Segment segment);
+  // The message with that segment, whose write must be open. Holding it spares a copy.
+  const std::shared_ptr<const wire::Envelope>& GetMessage(const wire::SegmentId& id) const {
+    return writes_.at(id.number()).message;
+  }
+  // Whether so many links still hold `message` that no majority can have it.
+  bool IsSending(const wire::Envelope& message) const;
   // Returns whether this acknowledgement is the one that makes the segment durable.
   bool HandleStored(NodeId controller, const wire::SegmentId& id);
   // Stops writing a segment that no batch needs any more.
@@ -33,11 +42,14 @@ class SegmentWriter {
   static constexpr uint64_t kGatewayWriterBit = uint64_t{1} << 62;
 
   struct Write {
-    wire::Envelope message;
+    std::shared_ptr<const wire::Envelope> message;
     std::vector<NodeId> lacking_controllers;
+    std::vector<NodeId> sending_controllers;  // Their links held the message at the last check.
     TimePoint start_time;
     TimePoint resend_time;
   };
+
+  void ResendSegment(Write& write);
 
   runtime::Environment& environment_;
   const uint64_t writer_id_;

@@ -31,6 +31,10 @@ struct LoggedBatch {
   std::string rejection;
   std::vector<float> logits;
   std::optional<TimePoint> first_hold_time;  // See BatchQueue::UpdateLabelRuns.
+
+  // For BatchQueue only.
+  uint64_t connection_id = 0;
+  TimePoint arrival_time;
 };
 
 using LabelCountsByProducer = std::map<std::string, wire::LabelCounts>;

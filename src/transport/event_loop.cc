@@ -177,6 +177,24 @@ class AsioEventLoop final : public EventLoop {
     }
   }
 
+  void MulticastBulk(std::span<const NodeId> peers,
+                     std::shared_ptr<const wire::Envelope> message) override {
+    if (is_halted_ || !links_) return;
+    const auto bulk_message =
+        std::make_shared<const BulkMessage>(message, context_.has_checksums());
+    for (const NodeId peer : peers) {
+      if (peer == self()) {
+        local_messages_.push_back(*message);
+      } else if (topology().IsMember(peer)) {
+        links_->GetLink(peer).EnqueueBulk(bulk_message);
+      }
+    }
+  }
+
+  bool IsSending(NodeId peer, const wire::Envelope& message) const override {
+    return links_ && links_->IsSending(peer, message);
+  }
+
   void FlushMessages() override {
     if (!is_halted_ && links_) links_->FlushLinks();
   }

@@ -15,81 +15,72 @@ Status MakeFragmentError(std::string_view field_name) {
   return MakeError(StatusCode::kDataLoss, "a fragment has an invalid {}", field_name);
 }
 
-class MessageSplitter {
- public:
-  MessageSplitter(size_t max_data_bytes, absl::FunctionRef<void(const wire::Envelope&)> on_fragment)
-      : max_data_bytes_(max_data_bytes), on_fragment_(on_fragment) {}
-
-  void EmitMessage(const Message& message) {
-    if (message.ByteSizeLong() <= max_data_bytes_) return EmitData(message.SerializeAsString());
-    std::vector<const FieldDescriptor*> fields;
-    message.GetReflection()->ListFields(message, &fields);
-    google::protobuf::FieldMask numeric_fields;
-    for (const FieldDescriptor* field : fields) {
-      if (FieldDescriptor::IsTypePackable(field->type())) {
-        numeric_fields.add_paths(field->name());
-        continue;
-      }
-      const int count =
-          field->is_repeated() ? message.GetReflection()->FieldSize(message, field) : 1;
-      for (int index = 0; index < count; ++index) EmitElement(message, field, index);
-    }
-    const std::unique_ptr<Message> numbers(message.New());
-    google::protobuf::util::FieldMaskUtil::MergeMessageTo(message, numeric_fields, {},
-                                                          numbers.get());
-    EmitData(numbers->SerializeAsString());
-  }
-
-  void EmitEnd() {
-    fragment_.set_is_last(true);
-    EmitData({});
-  }
-
- private:
-  void EmitElement(const Message& parent, const FieldDescriptor* field, int index) {
-    const Reflection& reflection = *parent.GetReflection();
-    wire::Fragment::Element& element = *fragment_.add_path();
-    element.set_field_number(field->number());
-    element.set_index(index);
-    if (field->message_type() != nullptr) {
-      EmitMessage(field->is_repeated() ? reflection.GetRepeatedMessage(parent, field, index)
-                                       : reflection.GetMessage(parent, field));
-    } else {
-      std::string scratch;
-      EmitBytes(field->is_repeated()
-                    ? reflection.GetRepeatedStringReference(parent, field, index, &scratch)
-                    : reflection.GetStringReference(parent, field, &scratch));
-    }
-    fragment_.mutable_path()->RemoveLast();
-  }
-
-  void EmitBytes(std::string_view bytes) {
-    fragment_.set_field_size(bytes.size());
-    for (size_t offset = 0; offset == 0 || offset < bytes.size(); offset += max_data_bytes_) {
-      EmitData(bytes.substr(offset, max_data_bytes_));
-    }
-    fragment_.clear_field_size();
-  }
-
-  void EmitData(std::string_view data) {
-    fragment_.mutable_data()->assign(data);
-    on_fragment_(envelope_);
-  }
-
-  const size_t max_data_bytes_;
-  const absl::FunctionRef<void(const wire::Envelope&)> on_fragment_;
-  wire::Envelope envelope_;
-  wire::Fragment& fragment_ = *envelope_.mutable_fragment();
-};
-
 }  // namespace
 
-void SplitMessage(const wire::Envelope& message, size_t max_data_bytes,
-                  absl::FunctionRef<void(const wire::Envelope&)> on_fragment) {
+MessageSplitter::MessageSplitter(const wire::Envelope& message, size_t max_data_bytes)
+    : max_data_bytes_(max_data_bytes) {
   NEUROCUT_CHECK(max_data_bytes > 0);
-  MessageSplitter splitter(max_data_bytes, on_fragment);
-  splitter.EmitMessage(message);
-  splitter.EmitEnd();
+  AddMessage(message);
+  parts_.emplace_back().fragment.set_is_last(true);
+}
+
+void MessageSplitter::AddMessage(const Message& message) {
+  if (message.ByteSizeLong() <= max_data_bytes_) {
+    parts_.push_back({.fragment = parent_fragment_, .message = &message});
+    return;
+  }
+  const Reflection& reflection = *message.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  google::protobuf::FieldMask numeric_fields;
+  for (const FieldDescriptor* field : fields) {
+    if (FieldDescriptor::IsTypePackable(field->type())) {
+      numeric_fields.add_paths(field->name());
+      continue;
+    }
+    const int count = field->is_repeated() ? reflection.FieldSize(message, field) : 1;
+    for (int index = 0; index < count; ++index) AddElement(message, field, index);
+  }
+  const std::unique_ptr<Message> numbers(message.New());
+  google::protobuf::util::FieldMaskUtil::MergeMessageTo(message, numeric_fields, {}, numbers.get());
+  reflection.MutableUnknownFields(numbers.get())->MergeFrom(reflection.GetUnknownFields(message));
+  parts_.push_back({.fragment = parent_fragment_});
+  parts_.back().fragment.set_data(numbers->SerializeAsString());
+}
+
+void MessageSplitter::AddElement(const Message& parent, const FieldDescriptor* field, int index) {
+  const Reflection& reflection = *parent.GetReflection();
+  wire::Fragment::Element& element = *parent_fragment_.add_path();
+  element.set_field_number(field->number());
+  element.set_index(index);
+  if (field->message_type() != nullptr) {
+    AddMessage(field->is_repeated() ? reflection.GetRepeatedMessage(parent, field, index)
+                                    : reflection.GetMessage(parent, field));
+  } else {
+    std::string scratch;
+    AddBytes(field->is_repeated()
+                 ? reflection.GetRepeatedStringReference(parent, field, index, &scratch)
+                 : reflection.GetStringReference(parent, field, &scratch));
+    NEUROCUT_CHECK(scratch.empty());  // It is used only for fields that are no std::string.
+  }
+  parent_fragment_.mutable_path()->RemoveLast();
+}
+
+void MessageSplitter::AddBytes(std::string_view bytes) {
+  for (size_t offset = 0; offset == 0 || offset < bytes.size(); offset += max_data_bytes_) {
+    parts_.push_back(
+        {.fragment = parent_fragment_, .bytes = bytes.substr(offset, max_data_bytes_)});
+    parts_.back().fragment.set_field_size(bytes.size());
+  }
+}
+
+wire::Envelope MessageSplitter::MakeFragment(size_t index) const {
+  const Part& part = parts_.at(index);
+  wire::Envelope envelope;
+  wire::Fragment& fragment = *envelope.mutable_fragment() = part.fragment;
+  if (part.message != nullptr) fragment.set_data(part.message->SerializeAsString());
+  fragment.mutable_data()->append(part.bytes);
+  return envelope;
 }
 
 StatusOr<std::optional<wire::Envelope>> MessageAssembler::AddFragment(

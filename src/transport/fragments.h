@@ -2,20 +2,43 @@
 // serialize more than 2 GiB, so the split follows the message's fields and not its encoding.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <optional>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "wire/messages.pb.h"
 
 namespace neurocut::transport {
 
-// Calls `on_fragment` with envelopes that hold a Fragment. Each has at most `max_data_bytes` of
-// data, except that the numeric fields of one submessage stay together.
-void SplitMessage(const wire::Envelope& message, size_t max_data_bytes,
-                  absl::FunctionRef<void(const wire::Envelope&)> on_fragment);
+// Each fragment has at most `max_data_bytes` of data, except that the numeric fields of one
+// submessage stay together. The data is copied only by MakeFragment.
+class MessageSplitter {
+ public:
+  // `message` must outlive this object, and must not change.
+  MessageSplitter(const wire::Envelope& message, size_t max_data_bytes);
+
+  size_t fragment_count() const { return parts_.size(); }
+  // Returns an envelope that holds a Fragment.
+  wire::Envelope MakeFragment(size_t index) const;
+
+ private:
+  struct Part {
+    wire::Fragment fragment;  // Its data is from one of the members below, if that is set.
+    const google::protobuf::Message* message = nullptr;
+    std::string_view bytes;
+  };
+
+  void AddMessage(const google::protobuf::Message& message);
+  void AddElement(const google::protobuf::Message& parent,
+                  const google::protobuf::FieldDescriptor* field, int index);
+  void AddBytes(std::string_view bytes);
+
+  const size_t max_data_bytes_;
+  wire::Fragment parent_fragment_;  // Has the path of the element that is being added.
+  std::vector<Part> parts_;
+};
 
 // Takes one sender's fragments in order. Not thread-safe. Discard it after an error.
 class MessageAssembler {

@@ -36,9 +36,10 @@ std::string EncodeMessageFrames(const wire::Envelope& message, bool has_checksum
   if (auto frame = EncodeFrame(message, has_checksum); frame.ok()) return *std::move(frame);
   std::string frames;
   frames.reserve(message.ByteSizeLong() / 100 * 101);  // With space for the fragments' headers.
-  SplitMessage(message, kFragmentDataBytes, [&](const wire::Envelope& fragment) {
-    frames += EncodeFrame(fragment, has_checksum).value();
-  });
+  const MessageSplitter splitter(message, kFragmentDataBytes);
+  for (size_t index = 0; index < splitter.fragment_count(); ++index) {
+    frames += EncodeFrame(splitter.MakeFragment(index), has_checksum).value();
+  }
   return frames;
 }
 

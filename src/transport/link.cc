@@ -24,6 +24,9 @@ constexpr int kMaxStalledCheckCount = 2;
 constexpr size_t kStalledQueueBytes = 64 << 20;
 // Bounds the copy in the stream, and the time that one Flush takes.
 constexpr size_t kMaxFlushBytes = 1 << 20;
+constexpr size_t kMaxBulkFlushBytes = 256 << 10;
+// A frame waits behind about this much bulk data in the stream, and as much in the kernel.
+constexpr size_t kBulkWriteBytes = 64 << 10;
 constexpr size_t kWarmUpBytes = 256 << 10;
 
 }  // namespace
@@ -47,15 +50,28 @@ void Link::Enqueue(std::shared_ptr<const std::string> frame) {
   ScheduleFlush();
 }
 
+void Link::EnqueueBulk(std::shared_ptr<const BulkMessage> message) {
+  if (!bulk_queue_) bulk_queue_.emplace();
+  const size_t limit =
+      stalled_check_count_ > kMaxStalledCheckCount ? kStalledQueueBytes : kMaxFrameBytes;
+  if (bulk_queue_->byte_count() >= limit) return;
+  bulk_queue_->PushMessage(std::move(message));
+  if (state_ == State::kIdle) Dial();
+  ScheduleFlush();
+}
+
 void Link::ScheduleFlush() {
-  if (state_ != State::kOpen || is_congested_ || frames_.empty()) return;
+  if (state_ != State::kOpen || is_congested_ || !HasOutput()) return;
   if (!std::exchange(is_flush_scheduled_, true)) context_.unflushed_peers.push_back(peer_);
 }
 
-void Link::Flush() {
-  is_flush_scheduled_ = false;
-  if (state_ != State::kOpen) return;
-  for (size_t space = kMaxFlushBytes; space > 0 && !frames_.empty();) {
+bool Link::CanSendFrame() const {
+  return !frames_.empty() && !(frames_.front()->size() > kMaxFrameBytes && bulk_queue_ &&
+                               bulk_queue_->has_partial_message());
+}
+
+void Link::AppendFrames() {
+  for (size_t space = kMaxFlushBytes; space > 0 && CanSendFrame();) {
     const std::string_view bytes = std::string_view(*frames_.front()).substr(front_offset_, space);
     stream_->Append(bytes);
     space -= bytes.size();
@@ -66,7 +82,28 @@ void Link::Flush() {
     front_offset_ = 0;
     ++context_.counters.sent_frames;
   }
-  stream_->Flush();
+}
+
+size_t Link::AppendBulkFrames() {
+  size_t byte_count = 0;
+  while (byte_count < kBulkWriteBytes && HasBulkOutput() && !CanSendFrame()) {
+    if (!std::exchange(has_unsent_limit_, true)) stream_->LimitUnsentBytes(kBulkWriteBytes);
+    byte_count += bulk_queue_->PopFrame(*stream_);
+    ++context_.counters.sent_frames;
+  }
+  return byte_count;
+}
+
+void Link::Flush() {
+  is_flush_scheduled_ = false;
+  if (state_ != State::kOpen) return;
+  AppendFrames();
+  size_t bulk_byte_count = 0;
+  do {
+    bulk_byte_count += AppendBulkFrames();
+    stream_->Flush();
+  } while (HasBulkOutput() && frames_.empty() && bulk_byte_count < kMaxBulkFlushBytes &&
+           stream_->GetQueuedByteCount() == 0);
   is_congested_ = stream_->GetQueuedByteCount() > 0;
   may_have_pending_bytes_ = true;
   stalled_check_count_ = 0;
@@ -94,7 +131,7 @@ void Link::ApplyConfiguration(const std::shared_ptr<const std::string>& changes_
   if (!context_.options.topology.IsMember(peer_)) {
     is_kept_connected_ = false;
     // The process learns of its removal from the next handshake.
-    if (stream_ || !frames_.empty()) Fail(OkStatus());
+    if (stream_ || HasOutput()) Fail(OkStatus());
   } else if (state_ == State::kOpen || state_ == State::kAwaitingReply) {
     Enqueue(changes_frame);
   }
@@ -173,6 +210,7 @@ void Link::Open(const wire::Handshake& handshake) {
   peer_cluster_versions_ = GetClusterVersions(handshake);
   backoff_ = kMinBackoff;
   is_warm_ = false;
+  has_unsent_limit_ = false;
   unacknowledged_since_ = kDistantFuture;
   is_congested_ = false;
   if (!std::exchange(is_flush_scheduled_, true)) context_.unflushed_peers.push_back(peer_);
@@ -231,6 +269,7 @@ Status Link::HandlePayload(std::string_view payload) {
 
 void Link::DropFrames() {
   frames_.clear();
+  bulk_queue_.reset();
   front_offset_ = 0;
   queued_bytes_ = 0;
   stalled_check_count_ = 0;
@@ -256,7 +295,7 @@ void Link::Fail(const Status& cause) {
   backoff_timer_.async_wait([this](boost::system::error_code error) {
     if (error || state_ != State::kBackingOff) return;
     state_ = State::kIdle;
-    if (!frames_.empty()) Dial();
+    if (HasOutput()) Dial();
   });
 }
 
@@ -272,13 +311,13 @@ bool Link::IsStalled(TimePoint now) {
 }
 
 void Link::CheckHealth(TimePoint now) {
-  if (!frames_.empty()) ++stalled_check_count_;
+  if (HasOutput()) ++stalled_check_count_;
   if (!stream_) return;
   if (IsStalled(now)) {
     Fail(Status(StatusCode::kUnavailable, "the peer acknowledges no TCP segment"));
   } else if (state_ != State::kOpen && now - dial_time_ > kHandshakeTimeout) {
     Fail(Status(StatusCode::kDeadlineExceeded, "the handshake timed out"));
-  } else if (state_ == State::kOpen && frames_.empty() &&
+  } else if (state_ == State::kOpen && !HasOutput() &&
              now >= keepalive_time_ + (is_kept_connected_ ? 0s : kUnneededKeepaliveDelay)) {
     Enqueue(
         std::make_shared<std::string>(*EncodeFrame(wire::Envelope(), context_.has_checksums())));

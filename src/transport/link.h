@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "transport/bulk_queue.h"
 #include "transport/fragments.h"
 #include "transport/link_context.h"
 
@@ -18,6 +19,11 @@ class Link {
 
   // `frame` may also hold all frames of a fragmented message.
   void Enqueue(std::shared_ptr<const std::string> frame);
+  // Its frames leave only while no others wait. It is dropped if the bulk queue is full.
+  void EnqueueBulk(std::shared_ptr<const BulkMessage> message);
+  bool IsSending(const wire::Envelope& message) const {
+    return bulk_queue_ && bulk_queue_->Contains(message);
+  }
   void Flush();
 
   // Offers an accepted connection whose handshake was verified. Unless Link takes `stream`, the
@@ -57,6 +63,13 @@ class Link {
  private:
   enum class State { kIdle, kBackingOff, kConnecting, kAwaitingReply, kOpen };
 
+  bool HasBulkOutput() const { return bulk_queue_ && !bulk_queue_->empty(); }
+  bool HasOutput() const { return !frames_.empty() || HasBulkOutput(); }
+  // False also for a fragmented message while a bulk message is partly sent.
+  bool CanSendFrame() const;
+  void AppendFrames();
+  // Returns the number of bytes that it has appended.
+  size_t AppendBulkFrames();
   void Dial();
   void Open(const wire::Handshake& handshake);
   void DropFrames();
@@ -76,10 +89,12 @@ class Link {
   bool is_congested_ = false;  // Output waits for on_drained.
 
   std::deque<std::shared_ptr<const std::string>> frames_;
-  size_t front_offset_ = 0;         // Bytes of the first frame that stream_ has.
-  size_t queued_bytes_ = 0;         // Bytes of frames_ that stream_ does not have.
-  size_t largest_frame_bytes_ = 0;  // Since frames_ was last empty.
-  int stalled_check_count_ = 0;     // Health checks since frames_ became non-empty or fed stream_.
+  size_t front_offset_ = 0;              // Bytes of the first frame that stream_ has.
+  size_t queued_bytes_ = 0;              // Bytes of frames_ that stream_ does not have.
+  size_t largest_frame_bytes_ = 0;       // Since frames_ was last empty.
+  int stalled_check_count_ = 0;          // Health checks since output began to wait or fed stream_.
+  std::optional<BulkQueue> bulk_queue_;  // Most links never need one.
+  bool has_unsent_limit_ = false;        // Of stream_.
   MessageAssembler assembler_;
 
   // From the handshake that last opened the link.

@@ -89,6 +89,11 @@ void LinkTable::ApplyClusterVersion() {
   }
 }
 
+bool LinkTable::IsSending(NodeId peer, const wire::Envelope& message) const {
+  const std::unique_ptr<Link>& link = links_.at(peer.value());
+  return link && link->IsSending(message);
+}
+
 std::optional<uint32_t> LinkTable::FindMaxClusterVersion(NodeId peer) const {
   const std::unique_ptr<Link>& link = links_.at(peer.value());
   return link ? link->FindMaxClusterVersion() : std::nullopt;

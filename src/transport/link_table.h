@@ -24,6 +24,7 @@ class LinkTable {
   void ApplyConfiguration(uint64_t old_number);
   // Call it when LinkContext::cluster_version has risen.
   void ApplyClusterVersion();
+  bool IsSending(NodeId peer, const wire::Envelope& message) const;
   std::optional<uint32_t> FindMaxClusterVersion(NodeId peer) const;
   // Applies timeouts and starts some KeepConnected dials. Call it a few times a second.
   void CheckHealth(TimePoint now);

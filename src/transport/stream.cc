@@ -73,6 +73,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   size_t GetQueuedByteCount() const { return plaintext_output_.size() + output_.size(); }
 
+  void LimitUnsentBytes(int byte_count) {
+    setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count,
+               sizeof(byte_count));
+  }
+
   void PauseReading() { is_paused_ = !is_closing_; }
 
   void ResumeReading() {
@@ -411,6 +416,7 @@ class SocketStream final : public Stream {
   void Append(std::string_view bytes) override { connection_->Append(bytes); }
   void Flush() override { connection_->Flush(); }
   size_t GetQueuedByteCount() const override { return connection_->GetQueuedByteCount(); }
+  void LimitUnsentBytes(int byte_count) override { connection_->LimitUnsentBytes(byte_count); }
   void PauseReading() override { connection_->PauseReading(); }
   void ResumeReading() override { connection_->ResumeReading(); }
   void AcknowledgeInput() override { connection_->AcknowledgeInput(); }

@@ -93,6 +93,10 @@ class Stream {
   // Output that the kernel has not taken yet. The caller bounds it.
   virtual size_t GetQueuedByteCount() const = 0;
 
+  // The kernel then takes no output while it has `byte_count` bytes that it has not sent yet, so
+  // later output waits behind few. Requires a connected stream.
+  virtual void LimitUnsentBytes(int byte_count) = 0;
+
   // While reading is paused there is no on_data call, and the peer's close may go unnoticed.
   virtual void PauseReading() = 0;
   virtual void ResumeReading() = 0;

@@ -35,5 +35,36 @@ TEST(LogRepairerTest, BoundsTheBytesOfAReply) {
   EXPECT_LT(reply_count, kSegmentCount);
 }
 
+TEST(LogRepairerTest, RepeatsNoSegmentThatIsBeingReadOrSent) {
+  FakeEnvironment environment({}, NodeId(0));
+  simulation::SimulatedDisk disk;
+  LogReplica log(environment, disk, AppliedBatchTable(Version()));
+  environment.RunAllJobs();
+  wire::Segment segment;
+  segment.add_batches();
+  log.AddSegment(segment, std::nullopt);
+  log.Advance();
+  environment.RunAllJobs();
+
+  const PeerTracker peers(environment);
+  LogRepairer repairer(environment, log, peers);
+  const auto count_sent_segments = [&] {
+    wire::LogRequest request;
+    request.add_segments();
+    for (int count = 0; count < 2; ++count) repairer.HandleRequest(NodeId(1), request);
+    environment.RunAllJobs();
+    int segment_count = 0;
+    for (const auto& sent : environment.TakeMessages()) {
+      segment_count += sent.message.log_reply().segments_size();
+    }
+    return segment_count;
+  };
+  environment.StallLink(NodeId(1));
+  EXPECT_EQ(count_sent_segments(), 1);
+  EXPECT_EQ(count_sent_segments(), 0);
+  environment.DrainLink(NodeId(1));
+  EXPECT_EQ(count_sent_segments(), 1);
+}
+
 }  // namespace
 }  // namespace neurocut::replication

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
+#include <map>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -23,6 +26,9 @@ class FakeEnvironment final : public runtime::Environment {
 
   void AdvanceTime(Duration duration) { time_ += duration; }
   std::vector<SentMessage> TakeMessages() { return std::exchange(messages_, {}); }
+  // IsSending holds for the bulk messages to `peer` between these calls. They are still recorded.
+  void StallLink(NodeId peer) { stalled_links_[peer]; }
+  void DrainLink(NodeId peer) { stalled_links_.erase(peer); }
   void RunAllJobs() {
     for (; !callbacks_.empty(); callbacks_.pop_front()) callbacks_.front()();
   }
@@ -40,6 +46,21 @@ class FakeEnvironment final : public runtime::Environment {
   void Multicast(std::span<const NodeId> peers, const wire::Envelope& message) override {
     for (const NodeId peer : peers) messages_.push_back({peer, message});
   }
+  void MulticastBulk(std::span<const NodeId> peers,
+                     std::shared_ptr<const wire::Envelope> message) override {
+    for (const NodeId peer : peers) {
+      if (const auto link = stalled_links_.find(peer); link != stalled_links_.end()) {
+        link->second.push_back(message);
+      }
+    }
+    Multicast(peers, *message);
+  }
+  bool IsSending(NodeId peer, const wire::Envelope& message) const override {
+    const auto link = stalled_links_.find(peer);
+    return link != stalled_links_.end() && std::ranges::any_of(link->second, [&](const auto& held) {
+             return held.get() == &message;
+           });
+  }
   void KeepConnected(std::span<const NodeId> /*peers*/) override {}
   void RunJob(runtime::JobQueue /*queue*/, runtime::Callback job,
               runtime::Callback on_done) override {
@@ -56,6 +77,7 @@ class FakeEnvironment final : public runtime::Environment {
   TimePoint time_{1000s};
   Random random_{1};
   std::vector<SentMessage> messages_;
+  std::map<NodeId, std::vector<std::shared_ptr<const wire::Envelope>>> stalled_links_;
   std::deque<runtime::Callback> callbacks_;
   Status halt_error_;
 };

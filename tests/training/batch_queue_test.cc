@@ -43,6 +43,23 @@ class BatchQueueTest : public testing::Test {
     queue_.Submit(NodeId(), submissions, max_waiting_size);
   }
 
+  void SubmitBatch(const std::string& producer_id, uint64_t connection_id, uint32_t row_count,
+                   uint64_t max_waiting_size = kMaxWaitingRows) {
+    wire::Submissions submissions;
+    wire::Batch& batch = AddBatch(submissions);
+    batch.set_producer_id(producer_id);
+    batch.set_sequence(next_sequence_++);
+    batch.set_row_count(row_count);
+    submissions.mutable_submissions(0)->set_connection_id(connection_id);
+    queue_.Submit(NodeId(), submissions, max_waiting_size);
+  }
+
+  static int64_t CountBatches(std::span<const LoggedBatch> batches, std::string_view producer_id) {
+    return std::ranges::count_if(batches, [&](const LoggedBatch& batch) {
+      return batch.header.producer_id() == producer_id;
+    });
+  }
+
   FakeEnvironment environment_{runtime::Topology(), NodeId()};
   replication::AppliedBatchTable applied_batch_table_{Version()};
   const dataflow::WorkEstimator estimator_{environment_.tuning()};
@@ -85,10 +102,71 @@ TEST_F(BatchQueueTest, RecordOfAStepWithASegmentForEachBatchFitsTheRegister) {
   EXPECT_LT(record.ByteSizeLong(), consensus::RegisterClient::kMaxValueBytes * 3 / 4);
 }
 
-// Open bug: journal/bug-backlog-causes-takeovers.md. Invert the test once it is fixed.
-TEST_F(BatchQueueTest, KnownIssueOnlyRowsBoundTheBatchCountOfOneEvent) {
+TEST_F(BatchQueueTest, BoundsTheBatchCountOfTheBacklogAndOfAStep) {
   SubmitSingleRowBatches(50'000, /*max_waiting_size=*/200'000);
-  EXPECT_EQ(queue_.waiting_row_count(), 50'000);
+  EXPECT_EQ(queue_.waiting_row_count(), 32'768);
+  SubmitBatch("second", /*connection_id=*/0, /*row_count=*/1, /*max_waiting_size=*/200'000);
+  EXPECT_EQ(queue_.waiting_row_count(), 32'769);
+  for (int index = 0; index < 9000; ++index) {
+    SubmitBatch(fmt::format("producer-{}", index), 0, 1, 200'000);
+  }
+  EXPECT_EQ(queue_.TakeBatches(200'000).size(), 8192);
+}
+
+TEST_F(BatchQueueTest, ManyProducerIdsOnOneConnectionHaveOneShare) {
+  for (int index = 0; index < 300; ++index) SubmitBatch(fmt::format("backfill-{}", index), 1, 100);
+  EXPECT_EQ(queue_.waiting_row_count(), 20'000);
+  environment_.AdvanceTime(3s);
+  for (int index = 0; index < 10; ++index) SubmitBatch("live", 2, 100);
+  EXPECT_EQ(queue_.waiting_row_count(), 20'000 + kMaxWaitingRows / 2);
+  EXPECT_EQ(CountBatches(queue_.TakeBatches(1000), "live"), 5);
+}
+
+TEST_F(BatchQueueTest, OneProducerIdOnManyConnectionsHasOneShare) {
+  for (uint64_t index = 0; index < 300; ++index) SubmitBatch("backfill", 10 + index, 100);
+  environment_.AdvanceTime(3s);
+  for (int index = 0; index < 10; ++index) SubmitBatch("live", 2, 100);
+  EXPECT_EQ(queue_.waiting_row_count(), 20'000 + kMaxWaitingRows / 2);
+  EXPECT_EQ(CountBatches(queue_.TakeBatches(1000), "live"), 5);
+}
+
+TEST_F(BatchQueueTest, RefusesBatchesThatWouldTimeOutExceptEachProducersFirst) {
+  for (int index = 0; index < 10; ++index) SubmitBatch("backfill", 1, 100, 1'000'000);
+  SubmitBatch("large", 2, 10'000, 1'000'000);
+  environment_.AdvanceTime(7s);
+  SubmitBatch("backfill", 1, 100, 1'000'000);
+  EXPECT_EQ(queue_.TakeBatches(100).size(), 1);
+  EXPECT_FALSE(queue_.has_unassigned_answers());
+  environment_.AdvanceTime(1s);
+  EXPECT_EQ(queue_.TakeBatches(100).size(), 1);
+  EXPECT_EQ(queue_.waiting_row_count(), 10'200);
+  queue_.AssignAnswers(Version(1));
+  queue_.ReleaseAnswers([](Version /*version*/) { return true; });
+  const wire::Outcomes outcomes = environment_.TakeMessages().at(0).message.outcomes();
+  EXPECT_EQ(
+      std::ranges::count(outcomes.outcomes(), wire::Outcome::OVERLOADED, &wire::Outcome::kind), 7);
+}
+
+// As in a new cluster, the first step has 2,000 rows, and each later one twice as many.
+TEST(NewClusterTest, RefusesNoBatchWhileTheStepsGrowToTheLoad) {
+  FakeEnvironment environment({.groups = {40, 10}}, NodeId());
+  const replication::AppliedBatchTable table{Version()};
+  const dataflow::WorkEstimator estimator(environment.tuning());
+  BatchQueue queue(environment, table, estimator);
+  uint64_t sequence = 0;
+  for (uint64_t step_size = 2000; step_size <= 64'000; step_size *= 2) {
+    for (int count = 0; count < 240; ++count) {  // 40,000 rows a second for 600 ms.
+      wire::Submissions submissions;
+      wire::Batch& batch = AddBatch(submissions);
+      batch.set_producer_id("ledger");
+      batch.set_sequence(sequence++);
+      batch.set_row_count(100);
+      queue.Submit(NodeId(), submissions, /*max_waiting_size=*/2 * step_size);
+      environment.AdvanceTime(2500us);
+    }
+    queue.TakeBatches(step_size);
+  }
+  EXPECT_EQ(environment.TakeMessages().size(), 0);
 }
 
 TEST_F(BatchQueueTest, SecondProducerEntersAFullQueueNearItsFront) {

@@ -55,5 +55,26 @@ TEST_F(SegmentWriterTest, ResendsWithBackoffToTheControllersThatLackTheSegment) 
   }
 }
 
+TEST_F(SegmentWriterTest, ResendsNothingThatALinkHoldsOrHasJustSent) {
+  environment_.StallLink(NodeId(2));
+  WriteSegment();
+  const auto count_resends = [this] {
+    environment_.AdvanceTime(writer_.Advance() - environment_.GetTime());
+    writer_.Advance();
+    return environment_.TakeMessages().size();
+  };
+  EXPECT_EQ(count_resends(), 4);
+  environment_.DrainLink(NodeId(2));
+  EXPECT_EQ(count_resends(), 4);
+  EXPECT_EQ(count_resends(), 5);
+}
+
+TEST_F(SegmentWriterTest, WaitsLongerForALargeSegment) {
+  wire::Segment segment;
+  segment.add_batches()->mutable_rows()->resize(20'000'000);
+  writer_.WriteSegment(segment);
+  EXPECT_EQ(writer_.Advance() - environment_.GetTime(), environment_.tuning().link_timeout + 1s);
+}
+
 }  // namespace
 }  // namespace neurocut::training

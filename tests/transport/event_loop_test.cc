@@ -73,6 +73,53 @@ TEST_P(LinkTest, DeliversLargeFramesInOrderInBothDirections) {
   EXPECT_TRUE(second.WaitForEvents(payloads.size()).payloads == payloads);
 }
 
+TEST_P(LinkTest, OtherMessagesOvertakeBulkOnesAndSmallBulkOnesOvertakeLargeOnes) {
+  Random random(1);
+  std::string large_payload(8 << 20, '\0');
+  for (char& byte : large_payload) byte = static_cast<char>(random.DrawBits());
+  const std::string second_payload(runtime::kMinLargeMessageBytes, 'x');
+  TestNode sender(MakeOptions(0));
+  TestNode receiver(MakeOptions(1));
+  Introduce(sender, receiver);
+  sender.loop().Post([&] {
+    for (const std::string& payload : {std::string("first"), large_payload, second_payload}) {
+      sender.SendBulk(1, payload);
+    }
+    sender.SendBulk(1, "last");
+    sender.loop().Send(NodeId(1), MakeEnvelope("heartbeat"));
+  });
+  sender.Start();
+  receiver.Start();
+  const std::vector<std::string> expected_payloads = {"heartbeat", "first", "last", large_payload,
+                                                      second_payload};
+  EXPECT_TRUE(receiver.WaitForEvents(5).payloads == expected_payloads);
+}
+
+TEST_P(LinkTest, MessageOvertakesAPartlySentBulkMessage) {
+  TestNode sender(MakeOptions(0));
+  TestNode receiver(MakeOptions(1));
+  Introduce(sender, receiver);
+  sender.Start();
+  receiver.Start();
+  sender.Send(1, {"open"});
+  ASSERT_EQ(receiver.WaitForEvents(1).payloads.size(), 1);
+  const auto message =
+      std::make_shared<const wire::Envelope>(MakeEnvelope(std::string(8 << 20, 'x')));
+  const std::array peers = {NodeId(1)};
+  sender.loop().Post([&] {
+    sender.loop().MulticastBulk(peers, message);
+    sender.loop().FlushMessages();
+    EXPECT_TRUE(sender.loop().IsSending(peers[0], *message));
+    sender.loop().Send(peers[0], MakeEnvelope("heartbeat"));
+  });
+  const std::vector<std::string> expected_payloads = {"open", "heartbeat",
+                                                      message->bootstrap_protocol()};
+  EXPECT_TRUE(receiver.WaitForEvents(3).payloads == expected_payloads);
+  std::promise<bool> is_sending;
+  sender.loop().Post([&] { is_sending.set_value(sender.loop().IsSending(peers[0], *message)); });
+  EXPECT_FALSE(is_sending.get_future().get());
+}
+
 TEST_P(LinkTest, SimultaneousDialsLoseNothing) {
   for (int round = 0; round < 200; ++round) {
     TestNode first(MakeOptions(0));
@@ -215,11 +262,20 @@ TEST_P(TlsLinkTest, DeliversMessageAboveFrameLimit) {
   // The link opens first, because copying the payload can block the loop beyond kHandshakeTimeout.
   sender.Send(1, {"open"});
   ASSERT_EQ(receiver.WaitForEvents(1).payloads.size(), 1);
-  sender.Send(1, std::move(payloads));
-  const TestNode::Events events = receiver.WaitForEvents(4);
-  ASSERT_EQ(events.payloads.size(), 4);
-  EXPECT_EQ(HashBytes(events.payloads[2]), expected_hash);
-  EXPECT_TRUE(events.payloads[3] == "after");
+  // Its fragments must not mix with those of a partly sent bulk message.
+  const std::string bulk_payload(8 << 20, 'b');
+  sender.loop().Post([&] {
+    sender.SendBulk(1, bulk_payload);
+    sender.loop().FlushMessages();
+    for (std::string& payload : payloads) {
+      sender.loop().Send(NodeId(1), MakeEnvelope(std::move(payload)));
+    }
+  });
+  const TestNode::Events events = receiver.WaitForEvents(5);
+  ASSERT_EQ(events.payloads.size(), 5);
+  EXPECT_TRUE(events.payloads[2] == bulk_payload);
+  EXPECT_EQ(HashBytes(events.payloads[3]), expected_hash);
+  EXPECT_TRUE(events.payloads[4] == "after");
 }
 
 TEST_P(TlsLinkTest, RefusesWrongOrMissingCertificate) {

@@ -32,6 +32,13 @@ void FillRandomFields(Message& message, Random& random, int depth = 0) {
   }
 }
 
+void SplitMessage(const wire::Envelope& message, size_t max_data_bytes, auto on_fragment) {
+  const MessageSplitter splitter(message, max_data_bytes);
+  for (size_t index = 0; index < splitter.fragment_count(); ++index) {
+    on_fragment(splitter.MakeFragment(index));
+  }
+}
+
 TEST(FragmentsTest, RandomMessagesOfEveryTypeRoundTrip) {
   Random random(1);
   MessageAssembler assembler;

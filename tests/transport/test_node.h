@@ -79,6 +79,11 @@ class TestNode : public runtime::Node {
     });
   }
 
+  // For the node's thread.
+  void SendBulk(uint32_t peer, std::string payload) {
+    loop_->SendBulk(NodeId(peer), MakeEnvelope(std::move(payload)));
+  }
+
   void WaitForQueuedHandlers() {
     boost::asio::post(loop_->io_context(), boost::asio::use_future).wait();
   }
