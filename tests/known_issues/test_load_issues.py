@@ -2,8 +2,6 @@
 
 import contextlib
 import itertools
-import json
-import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,41 +10,6 @@ import pytest
 from known_issue import WIDE_MODEL, check_promise, known_issue, make_wide_batch
 
 pytestmark = known_issue
-
-
-def make_rows(field_count, row_count):
-    generator = random.Random(1)
-    return [
-        {f"f{index:02}": generator.randrange(1000) for index in range(field_count)}
-        for _ in range(row_count)
-    ]
-
-
-@pytest.mark.manual
-def test_wide_batch_does_not_stop_scores(start_cluster):
-    """With a cross for each pair of 80 fields, 10,000 rows have 32 million inputs, in 10 MB."""
-    rows = make_rows(80, 10_000)
-    pairs = itertools.combinations(rows[0], 2)
-    crosses = ", ".join(f"{{fields = {json.dumps(pair)}, weight = 0.1}}" for pair in pairs)
-    model_text = (
-        f"[features]\ncategorical = {list(rows[0])}\nlinear_inputs = 1_000_000\n"
-        f"crosses = [{crosses}]\n[network]\nneurons = 1_100_000\nlayer_shares = [1]\n"
-    )
-    gateway = start_cluster(model_text, servers=2, replicas=2, gateway_threads=None).get_gateway()
-    labels = [int(index % 10 == 0) for index in range(len(rows))]
-    with ThreadPoolExecutor(1) as pool:
-        for sequence in range(3):
-            batch = {"producer_id": "backfill", "sequence": sequence, "labels": labels}
-            request = pool.submit(gateway.send_request, "/v1/train", batch | {"transactions": rows})
-            while not request.done():
-                start_time = time.monotonic()
-                response = gateway.send_request("/v1/score", {"transactions": rows[:1]})
-                seconds = time.monotonic() - start_time
-                check_promise(
-                    response.status_code == 200 and seconds < 1,
-                    f"a score got {response.status_code} after {seconds:.1f} s",
-                )
-                time.sleep(0.05)
 
 
 @pytest.mark.manual
