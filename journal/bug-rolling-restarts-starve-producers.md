@@ -13,3 +13,5 @@ Found by a model testing the operator's tools. It was a regression of the [contr
 - **Rejected.** Without the interval and the counting of restarts, the scenario below got the valid batch refused in 5 of 6 seeds.
 - **Open.** Other producers still wait for six failed attempts and the interval (`KnownIssueTest.RollingRestartsDuringALongBatchDelayOtherProducers`). The fix did not shorten the wait in that scenario,
   whose restarts take 30 ms: 28 to 36 s in 9 of 12 seeds, and 58 s or more in the others. In the one of those that was traced, a restarted server stayed in the view, and each lost attempt took about 7 s.
+- **Not tried.** Letting other producers go first after each failed attempt. Each of their steps would reset the count of stalls, so a batch that hangs its servers would never be refused.
+  The classifier would first have to keep its evidence for each batch.

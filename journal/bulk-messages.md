@@ -22,6 +22,7 @@ Only the last was built.
 - Nothing is sent again while a link still holds it.
 - A gateway passes about 4 MiB to its links at a time. The rest waits in a fair queue, where it can still be dropped. After 2 s of that, batches get 429.
 - Large batches have a second such queue, and a byte limit of their own. A producer's batches keep their order across both, since `train` relies on it.
+- The write of a large batch outlasts its request's 504, and a resend to that gateway continues it. At 50 Mbit/s, a batch of 4,000 rows then took 17 s. Without that, five attempts in 58 s got 504.
 
 Gradients and deltas are not bulk messages. A step waits for them, and the limit on the kernel's queue would idle a link while its server computes.
 

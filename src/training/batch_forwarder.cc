@@ -107,8 +107,9 @@ bool BatchForwarder::IsOverloaded(const WriteQueue& queue) const {
   return queue.blocked_since < environment_.GetTime() - kMaxBlockedDuration;
 }
 
-Status BatchForwarder::CheckCapacity(const std::string& producer_id, size_t byte_count,
+Status BatchForwarder::CheckCapacity(const runtime::TrainRequest& request, size_t byte_count,
                                      const WriteQueue& queue) const {
+  const std::string& producer_id = request.producer_id;
   if (const auto& record = versions_.snapshot().record; record && record->is_log_full()) {
     return absl::ResourceExhaustedError(
         "the training log has nearly filled the controllers' disks or memory; it is trimmed once "
@@ -123,7 +124,10 @@ Status BatchForwarder::CheckCapacity(const std::string& producer_id, size_t byte
       requests_.size() + usage.request_count >= kMaxRequestCount) {
     return absl::ResourceExhaustedError("the gateway has too many batches in flight");
   }
-  if (IsOverloaded(queue) &&
+  const bool may_resume_write = timed_out_write_ &&
+                                timed_out_write_->submission.batch().producer_id() == producer_id &&
+                                timed_out_write_->submission.batch().sequence() == request.sequence;
+  if (IsOverloaded(queue) && !may_resume_write &&
       2 * (own_byte_count + byte_count) * queue.entries.size() > queue.unwritten_byte_count) {
     return MakeWriteOverloadError();
   }
@@ -148,7 +152,7 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   const size_t byte_count = kBatchHeaderBytes + request.CountBytes() + request.labels.size() +
                             request.producer_id.size() + request.producer_metadata.size();
   WriteQueue& queue = ChooseQueue(request.producer_id, byte_count);
-  if (Status status = CheckCapacity(request.producer_id, byte_count, queue); !status.ok()) {
+  if (Status status = CheckCapacity(request, byte_count, queue); !status.ok()) {
     return on_reply(std::move(status));
   }
   Usage& usage = usages_[request.producer_id];
@@ -201,6 +205,33 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   batch.mutable_weights()->Assign(request.weights.begin(), request.weights.end());
   *entry.submission.mutable_batch() = storage::CopyWithoutRows(batch);
   SetPhase(entry, Phase::kUnwritten);
+  if (timed_out_write_) ResumeTimedOutWrite(entry);
+}
+
+void BatchForwarder::ResumeTimedOutWrite(Request& request) {
+  const auto& [submission, is_stored] = *timed_out_write_;
+  if (submission.batch().content_hash() != request.submission.batch().content_hash() ||
+      submission.batch().SerializeAsString() != request.submission.batch().SerializeAsString() ||
+      (!is_stored && !segments_.IsWriting(submission.segment()))) {
+    return;
+  }
+  *request.submission.mutable_segment() = submission.segment();
+  request.submission.set_position(submission.position());
+  request.submission.set_last_version(submission.last_version());
+  SetPhase(request, is_stored ? Phase::kDurable : Phase::kWriting);
+  if (is_stored) {
+    ScheduleSubmission(request, environment_.GetTime());
+  } else {
+    request.segment = segments_.GetMessage(submission.segment());
+    wire::Batch().Swap(&request.batch);
+    ScheduleRewrite(request);
+  }
+  timed_out_write_.reset();
+}
+
+void BatchForwarder::DropTimedOutWrite() {
+  if (timed_out_write_) segments_.CancelWrite(timed_out_write_->submission.segment());
+  timed_out_write_.reset();
 }
 
 void BatchForwarder::SetPhase(Request& request, Phase phase) {
@@ -324,6 +355,9 @@ void BatchForwarder::WriteSegment(std::span<Request* const> requests) {
 
 void BatchForwarder::HandleSegmentStored(NodeId controller, const wire::SegmentId& id) {
   if (!segments_.HandleStored(controller, id)) return;
+  if (timed_out_write_ && timed_out_write_->submission.segment().number() == id.number()) {
+    timed_out_write_->is_stored = true;
+  }
   for (auto next = writing_request_ids_.begin(); next != writing_request_ids_.end();) {
     Request& request = requests_.at(*next++);
     if (request.submission.segment().number() != id.number()) continue;
@@ -357,10 +391,18 @@ void BatchForwarder::ResubmitAll() {
 }
 
 void BatchForwarder::ExpireRequests() {
+  if (timed_out_write_ && timed_out_write_->submission.last_version() < GetKnownVersion().value()) {
+    DropTimedOutWrite();
+  }
   const TimePoint now = environment_.GetTime();
   while (!requests_.empty() && requests_.begin()->second.deadline <= now) {
-    const Request& request = requests_.begin()->second;
-    Answer(requests_.begin(), !request.segment && IsOverloaded(*request.queue)
+    Request& request = requests_.begin()->second;
+    if (request.phase == Phase::kWriting && request.byte_count >= kMinLargeBatchBytes) {
+      DropTimedOutWrite();
+      timed_out_write_ = {request.submission};
+      SetPhase(request, Phase::kDurable);  // Answer then cancels no write.
+    }
+    Answer(requests_.begin(), !request.submission.has_segment() && IsOverloaded(*request.queue)
                                   ? MakeWriteOverloadError()
                                   : MakeUnknownOutcome("no step committed within the timeout"));
   }

@@ -83,11 +83,16 @@ class BatchForwarder {
     size_t unwritten_small_queue_count = 0;
     size_t unstored_large_queue_count = 0;  // Before Phase::kDurable.
   };
+  // A slow link may need several timeouts for a large batch. So its write goes on, for a resend.
+  struct TimedOutWrite {
+    wire::Submission submission;
+    bool is_stored = false;
+  };
   using RequestMap = std::map<uint64_t, Request>;
 
   WriteQueue& ChooseQueue(const std::string& producer_id, size_t byte_count);
   bool IsOverloaded(const WriteQueue& queue) const;
-  Status CheckCapacity(const std::string& producer_id, size_t byte_count,
+  Status CheckCapacity(const runtime::TrainRequest& request, size_t byte_count,
                        const WriteQueue& queue) const;
   void SetPhase(Request& request, Phase phase);
   // Call it before the refused request is answered.
@@ -99,6 +104,9 @@ class BatchForwarder {
   void WriteQueuedBatches(WriteQueue& queue);
   void WriteSegment(std::span<Request* const> requests);
   void ExpireRequests();
+  void DropTimedOutWrite();
+  // Has no effect unless timed_out_write_ has the same batch.
+  void ResumeTimedOutWrite(Request& request);
   void SubmitBatches();
   void ScheduleRewrite(Request& request);
   void Rewrite(Request& request);
@@ -115,6 +123,7 @@ class BatchForwarder {
   RequestMap requests_;  // By id, and so by age.
   WriteQueue small_queue_;
   WriteQueue large_queue_;
+  std::optional<TimedOutWrite> timed_out_write_;
   size_t writing_large_queue_count_ = 0;            // Requests of large_queue_ in Phase::kWriting.
   absl::flat_hash_map<std::string, Usage> usages_;  // Of the producers in requests_.
   // A producer that has found the coordinator's backlog full may only replace its answered requests

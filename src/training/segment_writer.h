@@ -28,6 +28,7 @@ class SegmentWriter {
   const std::shared_ptr<const wire::Envelope>& GetMessage(const wire::SegmentId& id) const {
     return writes_.at(id.number()).message;
   }
+  bool IsWriting(const wire::SegmentId& id) const { return writes_.contains(id.number()); }
   // Whether so many links still hold `message` that no majority can have it.
   bool IsSending(const wire::Envelope& message) const;
   // Returns whether this acknowledgement is the one that makes the segment durable.

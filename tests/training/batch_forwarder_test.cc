@@ -199,6 +199,27 @@ TEST_F(BatchWriteTest, NewSmallBatchOvertakesABacklogOfManyProducers) {
   EXPECT_EQ(ListWrittenSequences().at(0), 100);
 }
 
+TEST_F(BatchWriteTest, ResendContinuesTheWriteOfALargeBatchThatTimedOut) {
+  for (const NodeId controller : topology_.ListControllers()) environment_.StallLink(controller);
+  TrainBatch("wide", kLargeBytes);
+  EXPECT_THAT(ListWrittenSequences(), ElementsAre(0));
+  const auto resend_batch = [this](size_t byte_count) {
+    next_sequence_ = 0;
+    TrainBatch("wide", byte_count);
+  };
+  for (int count = 0; count < 10; ++count) EXPECT_THAT(ListWrittenSequences(1s), IsEmpty());
+  resend_batch(kLargeBytes);
+  for (int count = 0; count < 10; ++count) EXPECT_THAT(ListWrittenSequences(1s), IsEmpty());
+  for (const NodeId controller : topology_.ListControllers()) environment_.DrainLink(controller);
+  StoreSegments();
+  resend_batch(kLargeBytes + 1);
+  EXPECT_THAT(ListWrittenSequences(), ElementsAre(0));
+  EXPECT_THAT(submission_counts_, IsEmpty());
+  resend_batch(kLargeBytes);
+  EXPECT_THAT(ListWrittenSequences(), IsEmpty());
+  EXPECT_THAT(submission_counts_, ElementsAre(1));
+}
+
 TEST_F(BatchWriteTest, SubmissionsAreDividedAmongMessages) {
   for (int count = 0; count < 1200; ++count) TrainBatch("ledger", 1);
   ListWrittenSequences();
