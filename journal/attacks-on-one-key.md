@@ -28,6 +28,9 @@ No rule on labels can fix both.
 The gateway puts a field's values in a batch's first 48 good rows into 256 buckets. The field is diverse with 20 used buckets and none over 8 rows. The mask only grows, so the test must be strict:
 a value of 60% of all rows passes once in about 10^9 batches.
 
+A slow stream has one or two frauds in a batch, which is no evidence, so my first version still refused an attack of over 60% of such a stream. Each parser of a gateway now remembers the last frauds.
+Unlike the key fields, they need not be in the record: losing them adds three rows to a surplus that may reach 20. A resend does not count again, or a backlog would pass at its fourth attempt.
+
 ## A busy topic
 
 `ingest` gave equal seconds to the lowest partition, so a busy topic was learned one partition after another. A partition without fraud then made a run of good rows, which the model also learned as one.
@@ -64,6 +67,5 @@ The gateway's work for the masks was not measured.
 
 ## Limits
 
-- Batches with under 4 frauds carry no evidence. They pass as long as other producers' good rows come between them.
 - A backlog that is sorted by a key passes for each key that fills 90% of a batch.
 - A cluster that has never had 48 good rows in one batch knows no key field, and neither does one whose gateways or coordinator are not upgraded.

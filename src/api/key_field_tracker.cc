@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "model/added_fields.h"
 
@@ -64,21 +65,34 @@ uint64_t KeyFieldTracker::FindDiverseFields(std::string_view labels) const {
   return mask;
 }
 
-uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels) const {
-  const size_t rare_count = std::ranges::count(labels, rare_label_);
-  if (rare_count < kMinSharedRowCount || 2 * rare_count <= labels.size()) return 0;
+uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, uint64_t batch_id) {
+  if (2 * static_cast<size_t>(std::ranges::count(labels, rare_label_)) <= labels.size()) return 0;
+  std::vector<std::span<const uint32_t>> rows;
+  for (size_t index = 0; index < labels.size(); ++index) {
+    if (labels[index] == rare_label_) {
+      rows.push_back(std::span(values_).subspan(index * bit_count_, bit_count_));
+    }
+  }
+  if (std::ranges::count(recent_rows_, batch_id, &RecentRow::batch_id) == 0) {
+    for (const auto row : std::span(rows).last(std::min(rows.size(), kMinSharedRowCount))) {
+      recent_rows_.push_front({batch_id, {row.begin(), row.end()}});
+    }
+    recent_rows_.resize(std::min(recent_rows_.size(), 2 * kMinSharedRowCount));
+  }
+  for (const RecentRow& row : recent_rows_) {
+    if (rows.size() < kMinSharedRowCount && row.batch_id != batch_id) rows.emplace_back(row.values);
+  }
+  if (rows.size() < kMinSharedRowCount) return 0;
   uint64_t mask = 0;
   std::vector<uint32_t> values;
   for (uint32_t bit_index = 0; bit_index < bit_count_; ++bit_index) {
     values.clear();
-    for (size_t index = 0; index < labels.size(); ++index) {
-      if (labels[index] == rare_label_) values.push_back(values_[index * bit_count_ + bit_index]);
-    }
+    for (const auto row : rows) values.push_back(row[bit_index]);
     // A value of most rows is their median.
     const auto median = values.begin() + std::ssize(values) / 2;
     std::ranges::nth_element(values, median);
     if (*median != 0 && static_cast<double>(std::ranges::count(values, *median)) >=
-                            kMinSharedShare * static_cast<double>(rare_count)) {
+                            kMinSharedShare * static_cast<double>(rows.size())) {
       mask |= uint64_t{1} << bit_index;
     }
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <string_view>
 #include <vector>
 
@@ -29,15 +30,23 @@ class KeyFieldTracker {
   // The fields in which the rows of the common label have many values, of which none is frequent.
   uint64_t FindDiverseFields(std::string_view labels) const;
   // The fields in which nearly all rows of the rarer label have one value. It is 0 unless those
-  // are most of the rows.
-  uint64_t FindSharedFields(std::string_view labels) const;
+  // are most of the rows. A slow stream has too few in one batch, so the last ones of earlier such
+  // batches count too. `batch_id` is equal for a resend, which is no further evidence.
+  uint64_t FindSharedFields(std::string_view labels, uint64_t batch_id);
 
  private:
+  struct RecentRow {
+    uint64_t batch_id = 0;
+    std::vector<uint32_t> values;
+  };
+
   const char rare_label_;
   std::vector<uint32_t> bit_indices_;  // By Field::index. UINT32_MAX for a field without a bit.
   uint32_t bit_count_ = 0;
   // bit_count_ for each finished row, and for the present one. 0 stands for an absent value.
   std::vector<uint32_t> values_;
+  // Newest first. Reset keeps them. Their loss only adds a few rows to the feed limit's surplus.
+  std::deque<RecentRow> recent_rows_;
 };
 
 }  // namespace neurocut::api

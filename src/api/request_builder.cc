@@ -194,8 +194,7 @@ StatusOr<runtime::ScoreRequest> RequestBuilder::BuildScoreRequest(
   return request;
 }
 
-StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
-    TrainParameters parameters) const {
+StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(TrainParameters parameters) {
   if (!parameters.last_sequence) RETURN_IF_ERROR(CheckHasRows());
   if (row_count() == 0 && !parameters.labels) parameters.labels.emplace();
   const auto report_missing = [](std::string_view name) {
@@ -242,7 +241,8 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(
   }
   if (!has_raw_inputs_ && hashes_field_values_) {
     request.diverse_field_mask = key_fields_.FindDiverseFields(request.labels);
-    request.shared_field_mask = key_fields_.FindSharedFields(request.labels);
+    request.shared_field_mask = key_fields_.FindSharedFields(
+        request.labels, HashBytes(request.producer_id, request.sequence));
   }
   if (!has_raw_inputs_) request.field_value_hash = field_value_hash_;
   return request;

@@ -87,7 +87,7 @@ class RequestBuilder {
   Status AppendInputs(std::span<const uint64_t> indices, std::span<const float> values);
 
   StatusOr<runtime::ScoreRequest> BuildScoreRequest(const ScoreParameters& parameters) const;
-  StatusOr<runtime::TrainRequest> BuildTrainRequest(TrainParameters parameters) const;
+  StatusOr<runtime::TrainRequest> BuildTrainRequest(TrainParameters parameters);
 
  private:
   static Status MakeRepeatedFieldError(const model::Field& field);

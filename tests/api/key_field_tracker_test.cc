@@ -57,6 +57,20 @@ TEST(KeyFieldTrackerTest, FieldIsSharedIfNearlyAllFraudsHaveOneValue) {
   EXPECT_EQ(ParseRows(100, 100, share_value(100, "")).shared_field_mask, 0);
 }
 
+TEST(KeyFieldTrackerTest, FraudsOfEarlierSmallBatchesCountButResendsDoNot) {
+  const auto parser = JsonRequestParser::Create(MakeTestSettings());
+  const auto parse_row = [&](int sequence, std::string_view terminal, bool label = true) {
+    std::string body = fmt::format(R"({{"producer_id":"p","sequence":{0},"labels":[{2:d}],)"
+                                   R"("transactions":[{{"customer":"c{0}","terminal":"{1}"}}]}})",
+                                   sequence, terminal, label);
+    return parser->ParseTrainRequest(body).value().shared_field_mask;
+  };
+  for (const int sequence : {0, 0, 0, 0, 0, 1, 2, 0}) EXPECT_EQ(parse_row(sequence, "attacked"), 0);
+  EXPECT_EQ(parse_row(3, "other", /*label=*/false), 0);
+  for (const int sequence : {4, 4, 5}) EXPECT_EQ(parse_row(sequence, "attacked"), kTerminalBit);
+  EXPECT_EQ(parse_row(6, "other"), 0);
+}
+
 TEST(KeyFieldTrackerTest, AddedFieldChangesNoBit) {
   model::ModelSettings settings = MakeTestSettings();
   model::AddField("device", /*is_numeric=*/false, *settings.features);

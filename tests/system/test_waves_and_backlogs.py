@@ -101,13 +101,14 @@ def test_attack_on_one_terminal_passes_at_any_share_but_a_backlog_of_one_channel
 ):
     history = generate_rows(generator, HISTORY_ROW_COUNT)
     gateway = start_trained_cluster(start_cluster, tmp_path, history).get_gateway()
-    for share, batch_row_count in (0.7, 100), (0.95, 10), (1, 500):
-        rows = generate_rows(generator, 1000)
+    for share, batch_row_count in (0.7, 100), (0.95, 10), (1, 500), (0.9, 1), (0.8, 3):
+        rows = generate_rows(generator, min(1000, 200 * batch_row_count))
         add_wave(generator, rows, share)
         assert find_refusal(gateway, f"wave-{share}", rows, batch_row_count) is None
     assert find_refusal(gateway, "live", generate_rows(generator, 5000), 100) is None
     backlog = [row | {"channel": "web"} for row in generate_backlog(generator)]
     assert find_refusal(gateway, "disputes", backlog, 100).startswith("at row 0,")
+    assert find_refusal(gateway, "disputes", backlog[:100], 1) is not None
 
 
 def test_derived_limits_admit_the_usual_rate_after_an_attack(start_cluster, generator):
