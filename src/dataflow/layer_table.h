@@ -29,6 +29,8 @@ class LayerTable {
   // For a layer that the router limits: adds the list's logit terms to `totals`, as if max_active
   // removed none. Lists may come in any order, so that no work waits for the last reply.
   void CountList(const ReturnedList& returned, RowTotals& totals);
+  // By row, before max_active. Empty until CountList.
+  std::span<const uint32_t> active_counts() const { return active_counts_; }
   // `partition` must not decrease from call to call.
   void AddList(PartitionId partition, const ReturnedList& returned);
   // Applies max_active to the lists, which must have been counted and added, and completes
@@ -92,7 +94,7 @@ class LayerTable {
   ScratchVector<Block> blocks_;
   std::string shared_lists_;
 
-  ScratchVector<uint32_t> active_counts_;  // By row. Empty until CountList.
+  ScratchVector<uint32_t> active_counts_;
   ScratchVector<Origin> origins_;
   std::vector<uint32_t> removed_tags_;      // Ascending.
   ScratchVector<model::Fixed> error_sums_;  // By tag. Empty unless it is training.

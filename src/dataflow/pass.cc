@@ -34,6 +34,7 @@ struct Pass::State {
                         ScratchVector<ReturnedList>& lists);
   bool ReadBackwardReply(PartitionId partition, ByteReader reader);
   void FinishForwardHop();
+  bool MayExceedMaxActive() const;
   void MergeReplies();
   void StopRowsOverWorkLimit();
   void ComputeOutputErrors();
@@ -42,7 +43,7 @@ struct Pass::State {
   const PassInput input;
   InputDestinationCache* const cache;
   // Each forward request sets the stage, the budget and the thresholds.
-  RequestHeader header = {.row_count = row_count()};
+  RequestHeader header = {.row_count = row_count(), .omits_candidates = input.omits_candidates};
 
   Phase phase = Phase::kForward;
   uint32_t stage_index = 0;
@@ -54,6 +55,7 @@ struct Pass::State {
   std::optional<NeededLayers> needed_layers;  // Of all partitions together.
   ScratchVector<LayerTable> tables;           // By layer.
   RowTotals totals{row_count()};
+  ScratchVector<uint64_t> earlier_active_counts;  // Those of `totals` at the start of the hop.
   // By row: whether it, or in training a row of its slice, is over the work limit.
   ScratchVector<uint8_t> is_stopped = ScratchVector<uint8_t>(row_count());
   ScratchVector<uint8_t> is_rejected;  // By slice.
@@ -67,6 +69,7 @@ void Pass::State::StartHop(Phase next_phase, uint32_t next_stage_index) {
   replies.clear();
   replies.resize(graph.GetPartitions(stage_index).size());
   hop_work = 0;
+  earlier_active_counts = totals.active_hidden_counts;
 }
 
 ScratchVector<uint32_t> Pass::State::ListSentLayers(const plan::StageTask& task) const {
@@ -87,7 +90,7 @@ void Pass::State::AppendForwardRequest(PartitionId partition, std::string& paylo
   for (const uint32_t layer : task.layers) {
     header.thresholds.push_back(input.parameters.thresholds[layer]);
   }
-  header.AppendTo(payload);
+  header.AppendTo(payload, graph);
   for (const uint32_t layer : ListSentLayers(task)) tables[layer].AppendLists(partition, payload);
   AppendVarint(payload, 0);
 }
@@ -105,7 +108,8 @@ bool Pass::State::ReadForwardReply(PartitionId partition, ByteReader reader,
   const plan::StageTask& task = graph.GetTask(stage_index, partition);
   while (const uint64_t layer_code = reader.ReadVarint()) {
     if (!std::ranges::binary_search(task.layers, layer_code - 1)) return false;
-    lists.push_back({.layer_index = static_cast<uint32_t>(layer_code - 1)});
+    lists.push_back({.layer_index = static_cast<uint32_t>(layer_code - 1),
+                     .omits_candidates = header.omits_candidates});
     if (!lists.back().ReadFrom(reader, graph, row_count())) return false;
   }
   // No sum over the replies of a pass can then overflow.
@@ -129,7 +133,7 @@ bool Pass::State::ReadForwardReply(PartitionId partition, ByteReader reader,
   hop_work += work;
   for (const ReturnedList& list : lists) {
     if (list.layer_index == 0 && cache != nullptr) cache->InsertList(partition, list);
-    if (graph.GetRoute(list.layer_index).is_limited_by_router) {
+    if (header.IsLimitedByRouter(graph.GetRoute(list.layer_index))) {
       tables[list.layer_index].CountList(list, totals);
     }
   }
@@ -155,7 +159,8 @@ bool Pass::State::ReadBackwardReply(PartitionId partition, ByteReader reader) {
 void Pass::State::FinishForwardHop() {
   result.is_over_budget = hop_work > GetRemainingBudget();
   result.work += hop_work;
-  if (result.is_over_budget) {
+  if (!result.is_over_budget && !is_training()) result.needs_candidates |= MayExceedMaxActive();
+  if (result.is_over_budget || (result.needs_candidates && header.omits_candidates)) {
     phase = Phase::kFinished;
     return;
   }
@@ -174,6 +179,22 @@ void Pass::State::FinishForwardHop() {
   }
 }
 
+// Without candidates, replies have only one count for all layers of the stage.
+bool Pass::State::MayExceedMaxActive() const {
+  uint64_t limit = UINT64_MAX;
+  ScratchVector<uint64_t> counts = totals.active_hidden_counts;
+  for (const uint32_t layer : graph.GetLayers(stage_index)) {
+    if (!graph.GetRoute(layer).is_limited_by_router) continue;
+    limit = std::min<uint64_t>(limit, graph.settings().layers[layer].max_active);
+    for (size_t row = 0; const uint32_t count : tables[layer].active_counts())
+      counts[row++] += count;
+  }
+  for (uint32_t row = 0; row < row_count(); ++row) {
+    if (counts[row] - earlier_active_counts[row] > limit) return true;
+  }
+  return false;
+}
+
 void Pass::State::MergeReplies() {
   // The partitions that hold the inputs return them with their destinations.
   if (stage_index == 0 && graph.GetRoute(0).is_returned())
@@ -185,11 +206,11 @@ void Pass::State::MergeReplies() {
   }
   const std::span<const uint32_t> layers = graph.GetLayers(stage_index);
   for (const uint32_t layer : layers) {
-    if (graph.GetRoute(layer).is_limited_by_router) tables[layer].ApplyLimit(totals);
+    if (header.IsLimitedByRouter(graph.GetRoute(layer))) tables[layer].ApplyLimit(totals);
   }
   StopRowsOverWorkLimit();
   for (const uint32_t layer : layers) {
-    if (graph.GetRoute(layer).is_returned()) tables[layer].SealRows(is_stopped, is_training());
+    if (header.IsReturned(graph.GetRoute(layer))) tables[layer].SealRows(is_stopped, is_training());
   }
   if (is_training()) return;
   for (const uint32_t layer : graph.GetLastReadLayers(stage_index)) {
@@ -259,6 +280,7 @@ Pass::Pass(const plan::StageGraph& graph, PassInput input, InputDestinationCache
   }
   NEUROCUT_CHECK(state.input.labels.size() == state.header.slice_offsets.back());
   NEUROCUT_CHECK(!state.is_training() || state.header.slice_offsets.back() == row_count);
+  NEUROCUT_CHECK(!state.is_training() || !state.input.omits_candidates);
   state.header.is_replay = state.input.is_replay;
   state.is_rejected.resize(state.input.slice_row_counts.size());
   state.result.rows.resize(row_count);

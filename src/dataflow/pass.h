@@ -24,6 +24,9 @@ struct PassInput {
   // A pass of several rows ends early, with is_over_budget, once its work exceeds this. Servers
   // stop as soon as their own share does, so time and memory stay bounded.
   uint64_t work_budget = UINT64_MAX;
+  // Scoring only, from cluster version 5 on. Replies then leave out what the router needs to apply
+  // max_active, and the pass ends early, with needs_candidates, if that would remove a neuron.
+  bool omits_candidates = false;
 
   // Training only: one label for each row, and the rows as consecutive slices. A slice with a row
   // over the work limit is rejected, and adds nothing to any gradient.
@@ -47,6 +50,9 @@ struct RowResult {
 struct PassResult {
   // If set, only `work` is meaningful (as a lower bound), and no gradient has been added.
   bool is_over_budget = false;
+  // Whether a pass of these rows cannot finish with omits_candidates. If this one had that, only
+  // `work` is meaningful (as a lower bound).
+  bool needs_candidates = false;
   // The cost of the forward pass, in visits: each source and active neuron counts as several.
   uint64_t work = 0;
   std::vector<RowResult> rows;

@@ -76,8 +76,8 @@ uint32_t GetWordWidth(const plan::LayerRoute& route, uint32_t word) {
 
 }  // namespace
 
-void RequestHeader::AppendTo(std::string& output) const {
-  AppendVarint(output, stage_index);
+void RequestHeader::AppendTo(std::string& output, const plan::StageGraph& graph) const {
+  AppendVarint(output, stage_index + (omits_candidates ? graph.stage_count() : 0));
   AppendVarint(output, row_count);
   AppendVarint(output, work_budget + 1);
   output += ViewBytes(thresholds);
@@ -91,7 +91,9 @@ void RequestHeader::AppendTo(std::string& output) const {
 
 bool RequestHeader::ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
                              PartitionId partition) {
-  const uint64_t encoded_stage_index = reader.ReadVarint();
+  uint64_t encoded_stage_index = reader.ReadVarint();
+  omits_candidates = encoded_stage_index >= graph.stage_count();
+  if (omits_candidates) encoded_stage_index -= graph.stage_count();
   const uint64_t encoded_row_count = reader.ReadVarint();
   if (encoded_stage_index >= graph.stage_count() || encoded_row_count > model::kMaxRowsPerStep ||
       !graph.FindPartition(encoded_stage_index, partition)) {
@@ -113,7 +115,7 @@ bool RequestHeader::ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
   }
   is_replay = is_training() && reader.ReadValue<uint8_t>() != 0;
   return ReadPositions(reader, row_count, stopped_rows) &&
-         (!is_training() || slice_offsets.back() == row_count);
+         (!is_training() || (slice_offsets.back() == row_count && !omits_candidates));
 }
 
 void RowTotals::AddTotals(const RowTotals& other) {
@@ -144,7 +146,7 @@ void ReturnedList::AppendTo(std::string& output, const plan::StageGraph& graph,
     AppendBits(output, SelectByNeuron<uint32_t>(destinations[word], list.neurons),
                GetWordWidth(route, word));
   }
-  if (!route.is_limited_by_router) return;
+  if (!route.is_limited_by_router || omits_candidates) return;
   const engine::ScratchArray<float> weights = SelectByNeuron<float>(output_weights, list.neurons);
   output += ViewBytes(weights);
 }
@@ -161,7 +163,7 @@ bool ReturnedList::ReadFrom(ByteReader& reader, const plan::StageGraph& graph, u
     if (!ReadBits(reader, destinations[word], GetWordWidth(route, word))) return false;
     ExpandToActivations(destinations[word], list.neurons);
   }
-  if (!route.is_limited_by_router) return reader.ok();
+  if (!route.is_limited_by_router || omits_candidates) return reader.ok();
   output_weights.resize(neuron_count);
   if (!ReadWeights(reader, output_weights)) return false;
   ExpandToActivations(output_weights, list.neurons);

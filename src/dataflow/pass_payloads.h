@@ -1,7 +1,8 @@
 // The requests and replies of a pass. payload_columns.h and activation_list.h define their parts.
 //
 //   forward request  = header [varint(layer + 1) list]* varint(0)
-//   header           = varint(stage) varint(row count) varint(work budget + 1, modulo 2^64)
+//   header           = varint(stage, plus the stage count if it omits candidates)
+//                      varint(row count) varint(work budget + 1, modulo 2^64)
 //                      float32(threshold)[each layer of the task] varint(slice count)
 //                      varint(row count)[each slice] [if it has a slice: uint8(is replay)]
 //                      positions(stopped rows)
@@ -41,8 +42,15 @@ struct RequestHeader {
   uint64_t GetMaxVisitsPerRow(const model::ModelSettings& settings) const {
     return is_replay ? model::kMaxVisitLimit : settings.max_visits_per_row;
   }
+  // These two replace the members of `route` with the same names.
+  bool IsLimitedByRouter(const plan::LayerRoute& route) const {
+    return route.is_limited_by_router && !omits_candidates;
+  }
+  bool IsReturned(const plan::LayerRoute& route) const {
+    return route.destinations != 0 || IsLimitedByRouter(route);
+  }
 
-  void AppendTo(std::string& output) const;
+  void AppendTo(std::string& output, const plan::StageGraph& graph) const;
   // Also fails unless `partition` is in the stage.
   [[nodiscard]] bool ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
                               PartitionId partition);
@@ -51,6 +59,7 @@ struct RequestHeader {
   uint32_t row_count = 0;
   uint64_t work_budget = UINT64_MAX;
   bool is_replay = false;
+  bool omits_candidates = false;    // See PassInput. The router then limits no layer.
   ScratchVector<float> thresholds;  // One for each layer of the task.
   // Slice s has the rows [slice_offsets[s], slice_offsets[s + 1]).
   ScratchVector<uint32_t> slice_offsets = {0};
@@ -82,12 +91,13 @@ inline uint32_t CountDestinationWords(const plan::LayerRoute& route) {
 }
 
 struct ReturnedList {
-  // These two leave out layer_index.
+  // These two leave out layer_index and omits_candidates.
   void AppendTo(std::string& output, const plan::StageGraph& graph, uint32_t row_count) const;
   [[nodiscard]] bool ReadFrom(ByteReader& reader, const plan::StageGraph& graph,
                               uint32_t row_count);
 
   uint32_t layer_index = 0;
+  bool omits_candidates = false;  // That of the request.
   ActivationList list;
   // These have one element for each activation, which depends only on its neuron.
   DestinationWords destinations;               // Empty if it goes to every reader.

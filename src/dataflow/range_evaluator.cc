@@ -55,7 +55,8 @@ void RangeEvaluator::ComputeForwardSlice(int64_t time_budget, engine::LayerScrat
   while (!is_complete() && !stage_->partition.is_corrupt()) {
     const bool has_rows = next_row_ < row_end_;
     const bool has_unreturned_neurons =
-        stage_->graph.GetRoute(stage_->task.layers[finished_layer_count_]).is_returned() &&
+        stage_->header.IsReturned(
+            stage_->graph.GetRoute(stage_->task.layers[finished_layer_count_])) &&
         next_position_ < layers_[finished_layer_count_].output.neurons.items.size();
     if (!has_rows && !has_unreturned_neurons) {
       FinishForwardLayer();
@@ -203,7 +204,7 @@ void RangeEvaluator::FinishRow(uint32_t row) {
     LimitActiveNeurons(neurons, limit);
     active_count = limit;
   }
-  if (stage_->graph.GetRoute(layer_index).is_limited_by_router) return;
+  if (stage_->header.IsLimitedByRouter(stage_->graph.GetRoute(layer_index))) return;
   model::Fixed sum = stage_->totals.logit_sums[row];
   for (const ActiveNeuron& neuron : neurons) {
     sum = model::AddFixed(sum, model::ComputeTerm(neuron.output_weight, neuron.activation));
@@ -248,6 +249,7 @@ int64_t RangeEvaluator::ReturnList() {
 
   SortRecords(records);
   ReturnedList returned = {.layer_index = layer_index,
+                           .omits_candidates = stage_->header.omits_candidates,
                            .list = ActivationList::FromRecords(records)};
   ScratchArray<const ActiveNeuron*> distinct_neurons(returned.list.neurons.size());
   returned.list.VisitOccurrences([&, record = records.data()](uint32_t, size_t index) mutable {
@@ -264,7 +266,7 @@ int64_t RangeEvaluator::ReturnList() {
     }
   }
   if (!store.RecordCheck(syndromes == 0)) return time;
-  if (route.is_limited_by_router) {
+  if (stage_->header.IsLimitedByRouter(route)) {
     Appender weights(returned.output_weights, distinct_neurons.size());
     for (const ActiveNeuron* neuron : distinct_neurons) weights.Append(neuron->output_weight);
   }

@@ -2,9 +2,17 @@
 
 #include <algorithm>
 
+#include "runtime/cluster_version.h"
 #include "runtime/record_parameters.h"
 
 namespace neurocut::scoring {
+namespace {
+
+// A pass that omits candidates and then needs them runs twice. Passes get them for this long after
+// the last one that needed them, so repetitions are rare for any traffic (journal/small-passes.md).
+constexpr uint32_t kCandidatePassCount = 10'000;
+
+}  // namespace
 
 ScoringJob::ScoringJob(ScoringContext& context, std::shared_ptr<const wire::Record> record,
                        std::string encoded_rows, uint32_t row_count, TimePoint deadline)
@@ -46,15 +54,20 @@ void ScoringJob::StartPass(uint64_t max_size) {
   // A live pass is abandoned early, so that a costly row delays the others in it only briefly.
   const runtime::Tuning& tuning = context_.environment.tuning();
   const uint64_t size = EstimateSize(rows.count);
+  const bool omits_candidates =
+      context_.candidate_pass_count == 0 &&
+      context_.environment.GetClusterVersion() >= runtime::kClusterVersion5;
+  if (context_.candidate_pass_count > 0) --context_.candidate_pass_count;
   dataflow::PassInput input{
       .rows = rows_.CopyRows(rows.begin, rows.count),
       .parameters = runtime::GetGlobalParameters(*record_),
       .work_budget = context_.pass_class == wire::LIVE_SCORING
                          ? tuning.passes.standard_row_work *
                                (2 * size + tuning.scoring.max_live_request_size / 2)
-                         : dataflow::GetWorkBudget(tuning, tuning.scoring.max_scoring_pass_size)};
+                         : dataflow::GetWorkBudget(tuning, tuning.scoring.max_scoring_pass_size),
+      .omits_candidates = omits_candidates};
   running_.push_back(
-      {rows, std::min(size, max_size),
+      {rows, std::min(size, max_size), omits_candidates,
        std::make_unique<dataflow::RoutedPass>(
            context_.router, dataflow::PassOptions{context_.pass_class, record_->state(), deadline_},
            std::move(input))});
@@ -68,6 +81,10 @@ void ScoringJob::FinishPass(const RunningPass& running) {
   pass_start_time_ = running.pass->start_time();
   hop_durations_ = running.pass->hop_durations();
   delays_ = running.pass->GetDelays();
+  if (result.needs_candidates) {
+    context_.candidate_pass_count = kCandidatePassCount;
+    if (running.omits_candidates) return waiting_.push_front(rows);
+  }
   context_.estimator.ObserveWork(EstimateByteCount(rows.count), result.work);
   if (!result.is_over_budget) {
     std::ranges::copy(result.rows, results_.begin() + rows.begin);

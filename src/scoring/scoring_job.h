@@ -22,6 +22,8 @@ struct ScoringContext {
   dataflow::QuantileTracker median_pass_duration{0.5};
   // Of the passes in flight. A row that is larger than a full pass counts as a full pass.
   uint64_t running_size = 0;
+  // This many of the next passes do not use PassInput::omits_candidates.
+  uint32_t candidate_pass_count = 0;
 };
 
 // Scores some rows at one version, in passes of bounded work. Destroying it cancels them.
@@ -58,6 +60,7 @@ class ScoringJob {
   struct RunningPass {
     RowRange rows;
     uint64_t size = 0;
+    bool omits_candidates = false;
     std::unique_ptr<dataflow::RoutedPass> pass;
   };
 

@@ -103,7 +103,17 @@ class EquivalenceTest : public testing::TestWithParam<Layout> {
       EXPECT_EQ(digest, initial_digest + cluster.digest_change());
       EXPECT_EQ(digest + model::ComputeDigest(cluster.parameters()), reference.GetDigest());
       const model::RowBatch rows = MakeRandomRows(network.settings(), max_row_count, random).rows;
-      ExpectSameRows(cluster.ScoreRows(rows, replica), reference.Score(rows));
+      const std::vector<reference::ReferenceRowResult> expected_rows = reference.Score(rows);
+      ExpectSameRows(cluster.ScoreRows(rows, replica), expected_rows);
+      // One row, since max_active binds in some row of most larger passes.
+      if (rows.row_count() == 0) continue;
+      const dataflow::PassResult result = cluster
+                                              .StartPass({.rows = rows.CopyRows(0, 1),
+                                                          .parameters = cluster.parameters(),
+                                                          .omits_candidates = true},
+                                                         cluster.version(), replica)
+                                              .Finish(cluster.workspace());
+      if (!result.needs_candidates) ExpectSameRows(result.rows, std::span(expected_rows).first(1));
     }
   }
 

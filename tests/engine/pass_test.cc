@@ -101,6 +101,32 @@ TEST(PassTest, MaxActiveKeepsTheLargestActivationsAndThenTheLowestIds) {
   }
 }
 
+TEST(PassTest, NeedsCandidatesOnlyIfMaxActiveRemovesANeuron) {
+  // Input 0 activates as many neurons as max_active allows, and input 1 one more.
+  ExplicitNetworkData data{
+      .neurons = std::vector<model::NeuronParameters>(6, {.output_weight = {1}}),
+      .edges = {{0, 2, 0.5}, {0, 5, 0.5}, {1, 2, 0.5}, {1, 3, 0.25}, {1, 5, 0.5}}};
+  data.settings.layers = {{.begin = 0, .end = 2}, {.begin = 2, .end = 6, .max_active = 2}};
+  const std::unique_ptr<model::Network> network = CreateExplicitNetwork(data).value();
+  EngineCluster cluster(*network, {.partition_count = 4});
+  std::vector<uint64_t> byte_counts;
+  for (const bool omits_candidates : {false, true}) {
+    const auto start_pass = [&](std::vector<model::Input> inputs) {
+      return cluster.StartPass({.rows = MakeRows(std::move(inputs)),
+                                .parameters = cluster.parameters(),
+                                .omits_candidates = omits_candidates},
+                               Version(0));
+    };
+    LocalPass pass = start_pass({{0, 1}});
+    const dataflow::PassResult result = pass.Finish(cluster.workspace());
+    EXPECT_FALSE(result.needs_candidates);
+    EXPECT_EQ(result.rows.at(0).logit, 2);
+    byte_counts.push_back(pass.CountPayloadBytes());
+    EXPECT_TRUE(start_pass({{0, 1}, {1, 1}}).Finish(cluster.workspace()).needs_candidates);
+  }
+  EXPECT_LT(byte_counts[1], byte_counts[0]);
+}
+
 TEST(PassTest, EndsEarlyWithoutGradientsOnceItIsOverItsBudget) {
   const auto network = MakeRandomNetwork(0, {.min_layer_count = 4, .max_layer_size = 400});
   Random random(0);
