@@ -13,11 +13,22 @@ constexpr Duration kEstimateHalfLife = 10s;
 constexpr Duration kBusyQueueDelay = 500us;
 constexpr int kSmoothingDivisor = 8;
 
+Duration DecayEstimate(Duration estimate, Duration age) {
+  return std::chrono::round<Duration>(estimate /
+                                      (1 + ToSeconds(age) / ToSeconds(kEstimateHalfLife)));
+}
+
 }  // namespace
 
 Duration ReplicaSelector::NodeState::DecayMean(Duration mean, TimePoint now) const {
-  return std::chrono::round<Duration>(
-      mean / (1 + ToSeconds(now - request_time) / ToSeconds(kEstimateHalfLife)));
+  return DecayEstimate(mean, now - request_time);
+}
+
+Duration ReplicaSelector::EstimateLatency(NodeId node, TimePoint now) const {
+  if (const std::optional<Duration> lag = lags_.GetLag(node)) {
+    return lags_.GetBaseLatency() + DecayEstimate(*lag, now - lags_.GetSampleTime(node));
+  }
+  return nodes_[node].DecayMean(nodes_[node].mean_latency, now);
 }
 
 bool ReplicaSelector::IsLate(NodeId node, Duration max_wait) const {
@@ -60,9 +71,8 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     const NodeState& state = nodes_[node];
     const Duration wait = detector_.GetWaitDuration(node);
     const bool is_late = IsLate(node, max_wait);
-    const std::pair cost(is_late,
-                         ToSeconds(std::max(state.DecayMean(state.mean_latency, now), wait) + 1us) *
-                             (1 + state.outstanding_count));
+    const std::pair cost(is_late, ToSeconds(std::max(EstimateLatency(node, now), wait) + 1us) *
+                                      (1 + state.outstanding_count));
     if (!is_late) ++candidate_count;
     if (best_node && cost >= best_cost) continue;
     best_node = node;

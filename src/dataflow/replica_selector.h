@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "dataflow/failure_detector.h"
+#include "dataflow/reply_lags.h"
 #include "dataflow/role_assignment.h"
 #include "runtime/server_set.h"
 
@@ -17,6 +18,8 @@ class ReplicaSelector {
   explicit ReplicaSelector(FailureDetector& detector) : detector_(detector) {}
 
   FailureDetector& detector() const { return detector_; }
+  // Once a node has a lag there, that replaces its mean latency.
+  ReplyLags& lags() { return lags_; }
   // No server outside `view` is chosen.
   void set_view(runtime::ServerSet view) { view_ = std::move(view); }
 
@@ -60,12 +63,14 @@ class ReplicaSelector {
   };
 
   bool IsInView(NodeId node) const;
+  Duration EstimateLatency(NodeId node, TimePoint now) const;
 
   FailureDetector& detector_;
   runtime::ServerSet view_;
   runtime::ServerSet late_servers_;
   bool may_use_spare_nodes_ = false;
   runtime::NodeTable<NodeState> nodes_;
+  ReplyLags lags_{detector_.tuning().GetReplyTimeout()};
 };
 
 }  // namespace neurocut::dataflow

@@ -100,6 +100,10 @@ void RoutedPass::SendRequest(size_t call_index, NodeId server) {
   if (request.is_backward()) AddBackwardFields(call_index, server);
   Call& call = calls_[call_index];
   if (!std::exchange(call.is_sent, true)) call.send_delay = now - hop_start_time_;
+  if (options_.pass_class == wire::LIVE_SCORING) {
+    router_.selector_.lags().RecordRequest({id_, request.stage_index()}, calls_.size(), server,
+                                           now);
+  }
   environment.Send(server, request_);
   environment.FlushMessages();  // It travels while the next request is encoded.
   if (options_.is_retained && !request.is_backward()) {

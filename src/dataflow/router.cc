@@ -54,6 +54,8 @@ void Router::SetLateServers(runtime::ServerSet servers) {
 }
 
 void Router::HandleReply(NodeId server, const wire::StageReply& reply) {
+  selector_.lags().RecordReply({reply.pass_id(), reply.stage_index()}, server, reply.is_declined(),
+                               detector_.GetTime());
   if (const auto found = passes_.find(reply.pass_id()); found != passes_.end()) {
     found->second->HandleReply(server, reply);
   }
