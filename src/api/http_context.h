@@ -15,6 +15,7 @@
 #include "api/inference/inference.h"
 #include "api/parse_limiter.h"
 #include "api/reply_inbox.h"
+#include "api/resend_limiter.h"
 #include "api/shared_query.h"
 
 namespace neurocut::api {
@@ -66,6 +67,10 @@ struct ThreadContext {
   std::move_only_function<void(runtime::ScoreRequest, runtime::ReplyHandler<runtime::ScoreReply>)>
       submit_score = std::bind_front(&runtime::GatewayService::Score, &server.service);
   ParseLimiter parse_limiter{server.options.limits.score_latency_target, [] {}};
+  // Calls the function on this thread, at the given time or later.
+  std::move_only_function<void(TimePoint, std::move_only_function<void()>)> run_at =
+      [](TimePoint, std::move_only_function<void()> callback) { callback(); };
+  ResendLimiter resend_limiter;
   BodyParser parser{server.options.settings, server.options.model_name, server.traffic.get()};
   // By ticket. A ticket is never reused, and a reply whose ticket was erased is dropped.
   absl::flat_hash_map<uint64_t, Recipient> recipients;

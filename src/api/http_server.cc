@@ -71,7 +71,8 @@ class Worker {
                     asio::post(io_context_, [this] {
                       context_.parse_limiter.FinishIteration(BootClock::now(), GetThreadCpuTime());
                     });
-                  }}},
+                  }},
+                 std::bind_front(&Worker::RunAt, this)},
         background_parser_(server.options, server.traffic.get()) {}
 
   ~Worker() {
@@ -125,6 +126,11 @@ class Worker {
                   runtime::ReplyHandler<runtime::ScoreReply> on_reply) {
     queued_scores_.emplace_back(std::move(request), std::move(on_reply));
     if (queued_scores_.size() == 1) asio::post(io_context_, [this] { SubmitQueuedScores(); });
+  }
+
+  void RunAt(TimePoint time, std::move_only_function<void()> callback) {
+    auto timer = std::make_shared<asio::steady_timer>(io_context_, time - BootClock::now());
+    timer->async_wait([timer, callback = std::move(callback)](ErrorCode) mutable { callback(); });
   }
 
   void SubmitQueuedScores() {

@@ -10,6 +10,8 @@ constexpr size_t kRequestOverheadBytes = 1024;
 constexpr size_t kRowOverheadBytes = 8;
 // Recording a score's stages takes a lock for each stage, so only one score in this many is timed.
 constexpr uint64_t kScoresPerStageSample = 16;
+// Bounds how long the ResendLimiter slows a connection after its batches are accepted again.
+constexpr size_t kMaxRefusedBatchCount = 16;
 
 bool IsProbe(Operation operation) {
   return operation == Operation::kReady || operation == Operation::kModelReady;
@@ -128,7 +130,28 @@ void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_vi
     request.reply = absl::ResourceExhaustedError("the gateway cannot parse all scores in time");
     return;
   }
+  if (type != BodyType::kTrainJson) {
+    thread_.resend_limiter.ObserveScore(requests_.back().received_at);
+  } else if (refused_batch_count_ != 0) {
+    return ParseResentBatch(body);
+  }
   ParseRows(type, body, header_length);
+}
+
+void RequestPipeline::ParseResentBatch(std::string& body) {
+  --refused_batch_count_;
+  const TimePoint now = BootClock::now();
+  const TimePoint time = thread_.resend_limiter.ScheduleBody(now, body.size());
+  if (time == now) return ParseRows(BodyType::kTrainJson, body, {});
+  SetSize(requests_.back(), 0, body.size());
+  deferred_start_ = [this, body = std::exchange(body, {})]() mutable {
+    SetSize(requests_.back(), 0, 0);
+    ParseRows(BodyType::kTrainJson, body, {});
+    return OkStatus();
+  };
+  thread_.run_at(time, std::bind_front(
+                           thread_.inbox->MakeStatusHandler(IssueTicket(requests_.size() - 1)),
+                           OkStatus()));
 }
 
 void RequestPipeline::ParseRows(BodyType type, std::string& body, std::string_view header_length) {
@@ -340,6 +363,9 @@ bool RequestPipeline::AcceptReply(uint64_t request_number, ServiceReply reply) {
     return true;
   }
   request.reply = std::move(reply);
+  if (request.operation == Operation::kTrain && absl::IsResourceExhausted(request.GetStatus())) {
+    refused_batch_count_ = std::min(refused_batch_count_ + 1, kMaxRefusedBatchCount);
+  }
   if (auto* score = std::get_if<runtime::ScoreReply>(&request.reply);
       score != nullptr && request.score.explanation) {
     score->reasons = request.score.explanation->SelectReasons(score->logits);

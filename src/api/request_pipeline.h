@@ -109,6 +109,8 @@ class RequestPipeline {
   uint64_t IssueTicket(size_t request_index);
   template <typename Reply>
   runtime::ReplyHandler<Reply> MakeHandler(size_t request_index);
+  // Stops reading the connection until the ResendLimiter admits `body`.
+  void ParseResentBatch(std::string& body);
   void ParseRows(BodyType type, std::string& body, std::string_view header_length);
   // This gateway may not know of an added field yet, so `error` holds only after a version read.
   void ParseAgainAfterFieldRead(std::shared_ptr<RetainedBody> body, Status error);
@@ -136,6 +138,7 @@ class RequestPipeline {
   size_t row_count_ = 0;
   size_t byte_count_ = 0;
   size_t reported_byte_count_ = 0;  // This pipeline's part of ServerContext::buffered_bytes.
+  size_t refused_batch_count_ = 0;  // As many later batches count as resends.
   bool is_parsing_ = false;         // In the background.
   std::move_only_function<Status()> deferred_start_;  // Of the newest request.
   VersionFloor version_floor_;
