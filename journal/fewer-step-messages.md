@@ -15,7 +15,7 @@ Each run was made once, on one set of machines. These figures do not come from t
 |---|---|---|---|
 | Base | 40,000, with a step every 450 ms | 175 | 18,600 rows in 322 ms: 202 for passes, 92 to prepare, 27 to commit |
 | Backlog | 170,000, in steps of three fixed sizes | 160 | 66,900 rows in 596 ms: 415, 162 and 18 |
-| Busy | 120,000 were applied, and no step was full | 188 | About 45,000 rows in 380 ms |
+| Busy | 120,000, all acknowledged with a p99 of about 1.2 s | 188 | 46,100 rows in 384 ms: 262 for passes |
 
 ## Each variant
 
@@ -60,14 +60,14 @@ A fourth run, at the base load, changed two settings every 4 s for 96 s:
 
 All but the first apply only from 128 servers on.
 
-1. **A router follows the weights beyond its three links.** With a quarter of the hosts slow, a few groups have three slow neighbours. In one, a trainer with 4% of the weight got 36% of the passes.
+1. **A router follows the weights beyond its three links.** With a quarter of the hosts slow, a few groups have three slow neighbours. In one, a trainer with 3% of the weight got 31% of the passes.
    The experiment dialled with the request, and its first such step took 778 ms. Since [slow dials once removed healthy servers](bug-hedges-dial-at-once.md), the product first sends a ping that no timeout watches.
    These links stay open. Both sides of the comparison had them, so it omits their idle cost.
 2. **At most 40 routers,** until their passes reach the size limit. They are spread over the positions.
 3. **Half of a group owns shards,** but at least four. A group of nine with six contributors then sends 52 gradient and delta messages in place of 78.
 4. **A full step may take 800 ms** from 267 servers on, in place of 600. The line above predicts a fifth more rows for that, but no step limit of 800 ms was run in this experiment.
    An overloaded cluster's batches are acknowledged later.
-5. **Steps start up to 400 ms apart** in place of 120, above 33,000 standard rows a second. Otherwise shorter steps would only be more frequent, and each commit repeats some scoring passes.
+5. **Steps start up to 400 ms apart** in place of 120, above 33,000 standard rows a second, unless a full step is waiting. Otherwise shorter steps would only be more frequent, and each commit repeats some scoring passes.
    A batch waits longer, and so does a client that sends over 4,000 standard rows and then waits for all of them. An empty step is now due 500 ms after the last commit however late the attempt began.
 
 ## Wrong guesses

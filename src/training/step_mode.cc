@@ -8,8 +8,8 @@
 namespace neurocut::training {
 namespace {
 
-// A step of the target duration needs no empty step. If the coordinator fails after this gap, an
-// election and an empty step still fit into a second.
+// Back-to-back steps of the target duration need no empty step. If the coordinator fails after this
+// gap, an election and an empty step still fit into a second.
 constexpr Duration kMaxDivisibleStepGap = 500ms;
 // An exhausted log may have this many versions after the fallback. By default that is several
 // segment lifetimes, and more than the empty steps between two new fallbacks.
@@ -66,8 +66,9 @@ TimePoint StepMode::StartStepIfDue() {
                         parts_.batches.has_unassigned_answers();
   // An idle cluster commits empty steps, which prove that its version is still the newest.
   const TimePoint start_time =
-      has_work ? step.start_time() + parts_.sizer.GetStepInterval()
-               : committer.last_commit_time() + parts_.environment.tuning().GetPollInterval();
+      has_work
+          ? step.start_time() + parts_.sizer.GetStepInterval(parts_.batches.waiting_row_count())
+          : committer.last_commit_time() + parts_.environment.tuning().GetPollInterval();
   if (now < start_time) return start_time;
   if (starts_batches) step.TakeBatches(parts_.sizer.GetNextStepSize());
   if (step.empty() && !committer.MayCommit()) return kDistantFuture;
@@ -126,7 +127,7 @@ TimePoint StepMode::KeepVersionFresh() {
   const TimePoint due_time =
       parts_.step.IsLarge() || is_repeated_step_ || commit_time > attempt.start_time()
           ? commit_time + step_duration
-          : std::max(commit_time + kMaxDivisibleStepGap, attempt.start_time() + step_duration);
+          : commit_time + kMaxDivisibleStepGap;
   if (parts_.environment.GetTime() < due_time) return due_time;
   const bool is_stalled = attempt.progress_time() <= std::max(commit_time, attempt.start_time()) &&
                           !parts_.replicas.HasReturnedServers();

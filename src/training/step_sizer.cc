@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/rows.h"
+#include "training/large_cluster.h"
 
 namespace neurocut::training {
 namespace {
@@ -45,10 +46,17 @@ uint64_t StepSizer::GetMaxWaitingSize() const {
   return capacity_ * std::max(1.0, step_count - 1);
 }
 
-Duration StepSizer::GetStepInterval() const {
-  return std::clamp(std::max(environment_.topology().server_count() * kIntervalPerServer,
-                             static_cast<int64_t>(last_unlimited_size_) * kIntervalPerRow),
-                    kMinStepInterval, kMaxStepInterval);
+Duration StepSizer::GetStepInterval(uint64_t waiting_row_count) const {
+  const runtime::Topology& topology = environment_.topology();
+  // Each step of a large cluster costs thousands of messages and delays some scores, so a busy one
+  // waits longer for a full step (journal/fewer-step-messages.md).
+  const Duration max_row_interval =
+      IsLargeCluster(topology) && waiting_row_count < GetNextStepSize()
+          ? environment_.tuning().steps.target_step_duration
+          : kMaxStepInterval;
+  return std::max(
+      std::clamp(topology.server_count() * kIntervalPerServer, kMinStepInterval, kMaxStepInterval),
+      std::min(static_cast<int64_t>(last_unlimited_size_) * kIntervalPerRow, max_row_interval));
 }
 
 Duration StepSizer::GetAttemptTimeout() const {

@@ -22,7 +22,7 @@ class StepSizer {
   }
   uint64_t GetMaxWaitingSize() const;
   // The least time from the start of one step to the start of the next.
-  Duration GetStepInterval() const;
+  Duration GetStepInterval(uint64_t waiting_row_count = 0) const;
   // An attempt that takes longer endangers freshness, and is retried with fewer batches.
   Duration GetAttemptTimeout() const;
 

@@ -85,6 +85,19 @@ TEST_F(StepSizerTest, OnlyRowsWithoutAStepLimitLengthenTheInterval) {
   EXPECT_EQ(sizer_.GetStepInterval(), min_interval);
 }
 
+TEST_F(StepSizerTest, OnlyABusyLargeClusterWaitsTheTargetDurationForAFullStep) {
+  sizer_.ObserveAttempt(20'000, 250ms);
+  EXPECT_EQ(sizer_.GetStepInterval(), 120ms);
+
+  const FakeEnvironment environment({.groups = {40, 10}}, NodeId(1));
+  StepSizer sizer(environment);
+  sizer.ObserveAttempt(20'000, 250ms);
+  EXPECT_EQ(sizer.GetStepInterval(), target_);
+  EXPECT_EQ(sizer.GetStepInterval(/*waiting_row_count=*/sizer.GetNextStepSize()), 120ms);
+  sizer.ObserveAttempt(1000, 100ms);
+  EXPECT_EQ(sizer.GetStepInterval(), 120ms);
+}
+
 TEST_F(StepSizerTest, OnlyRepeatedFailuresShrinkAStepAndOnlyUntilOneSucceeds) {
   RunSteps(20, 30ms, 10us);
   const uint64_t size = sizer_.GetNextStepSize();
