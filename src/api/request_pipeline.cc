@@ -149,9 +149,9 @@ void RequestPipeline::ParseResentBatch(std::string& body) {
     ParseRows(BodyType::kTrainJson, body, {});
     return OkStatus();
   };
-  thread_.run_at(time, std::bind_front(
-                           thread_.inbox->MakeStatusHandler(IssueTicket(requests_.size() - 1)),
-                           OkStatus()));
+  thread_.run_at(
+      time, std::bind_front(thread_.inbox->MakeStatusHandler(IssueTicket(requests_.size() - 1)),
+                            OkStatus()));
 }
 
 void RequestPipeline::ParseRows(BodyType type, std::string& body, std::string_view header_length) {

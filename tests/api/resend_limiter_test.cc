@@ -21,10 +21,9 @@ using ResentBatchTest = GatewayFixture;
 
 TEST_F(ResentBatchTest, BatchesAfterRefusedOnesAreSpacedAndApplied) {
   const auto format_batch = [](int sequence, size_t padding_bytes) {
-    return FormatPost("/v1/train",
-                      fmt::format(R"({{"producer_id":"p","sequence":{},"labels":[1],)"
-                                  R"("transactions":[{{"amount":1}}]{}}})",
-                                  sequence, std::string(padding_bytes, ' ')));
+    return FormatPost("/v1/train", fmt::format(R"({{"producer_id":"p","sequence":{},"labels":[1],)"
+                                               R"("transactions":[{{"amount":1}}]{}}})",
+                                               sequence, std::string(padding_bytes, ' ')));
   };
   SocketClient client(GetEndpoint());
   service.SetOutcomes({StatusCode::kResourceExhausted, StatusCode::kResourceExhausted});
