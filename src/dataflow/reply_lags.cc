@@ -6,6 +6,9 @@
 namespace neurocut::dataflow {
 namespace {
 
+// With fewer, a server's own reply is too often the reference. Such placements usually share one
+// machine, where a latency is mostly queueing, which the faster mean of ReplicaSelector follows.
+constexpr size_t kMinPartitionCount = 5;
 constexpr uint32_t kSmoothingSampleCount = 32;
 // A server that is used only every few seconds may have changed since its last sample. The weight
 // of a new one grows by this much for each second since then, up to kMaxSparseSampleWeight.
@@ -17,11 +20,11 @@ constexpr double kMaxSampleRatio = 4;
 }  // namespace
 
 void ReplyLags::RecordRequest(HopId hop_id, size_t partition_count, NodeId server, TimePoint now) {
+  if (partition_count < kMinPartitionCount) return;
   ExpireHops(now);
   const auto [entry, is_new] = hops_.try_emplace(hop_id);
   Hop& hop = entry->second;
   if (is_new) hop.requests.reserve(partition_count);
-  if (partition_count == 1) hop.first_latency = 0ns;
   if (std::ranges::count(hop.requests, server, &Request::server) == 0) {
     hop.requests.push_back({server, now});
   }

@@ -23,7 +23,7 @@ class ReplyLags {
   // A request without a reply after `reply_timeout` counts as answered then.
   explicit ReplyLags(Duration reply_timeout) : reply_timeout_(reply_timeout) {}
 
-  // `partition_count` is that of the hop. With 1, the lag is the whole latency.
+  // `partition_count` is that of the hop. Ignores a hop with too few partitions for a comparison.
   void RecordRequest(HopId hop_id, size_t partition_count, NodeId server, TimePoint now);
   // Call it also for a reply that a hedge has overtaken. Ignores one without a recorded request.
   void RecordReply(HopId hop_id, NodeId server, bool is_declined, TimePoint now);

@@ -10,17 +10,18 @@ namespace neurocut::dataflow {
 namespace {
 
 constexpr Duration kReplyTimeout = 1s;
+constexpr size_t kPartitionCount = 5;
 constexpr NodeId kReferenceServer(3);  // Of another partition. It always answers first.
 
 class ReplyLagsTest : public testing::Test {
  protected:
   ReplyLagsTest() { selector_.set_view(runtime::ServerSet("\x0f")); }
 
-  // Runs a hop of two partitions. `stall` delays both replies, and `lag` only that of `server`.
+  // Runs two requests of a hop. `stall` delays both replies, and `lag` only that of `server`.
   void RunHop(NodeId server, Duration lag, Duration stall = 0ms) {
     const ReplyLags::HopId hop_id(++pass_id_, 0);
     for (const NodeId node : {kReferenceServer, server}) {
-      lags_.RecordRequest(hop_id, 2, node, base_.GetTime());
+      lags_.RecordRequest(hop_id, kPartitionCount, node, base_.GetTime());
     }
     base_.AdvanceTime(2ms + stall);
     lags_.RecordReply(hop_id, kReferenceServer, false, base_.GetTime());
@@ -67,21 +68,22 @@ TEST_F(ReplyLagsTest, ServerIsTriedAgainAfterOneLongPause) {
   EXPECT_EQ(ChooseNode(), NodeId(0));
 }
 
-TEST(ReplyLagsSampleTest, LagOfTheOnlyPartitionIsItsLatency) {
+TEST(ReplyLagsSampleTest, HopWithFewPartitionsGivesNoSample) {
   ReplyLags lags(kReplyTimeout);
   const TimePoint start_time;
-  lags.RecordRequest({1, 0}, 1, NodeId(0), start_time);
+  lags.RecordRequest({1, 0}, kPartitionCount - 1, NodeId(0), start_time);
   lags.RecordReply({1, 0}, NodeId(0), false, start_time + 7ms);
-  EXPECT_EQ(lags.GetLag(NodeId(0)), 7ms);
+  EXPECT_EQ(lags.GetLag(NodeId(0)), std::nullopt);
   EXPECT_EQ(lags.GetBaseLatency(), 0ms);
 }
 
 TEST(ReplyLagsSampleTest, HedgeAndOvertakenRequestCountFromTheirOwnSendTimes) {
   ReplyLags lags(kReplyTimeout);
   const TimePoint start_time;
-  for (const uint32_t server : {0, 1}) lags.RecordRequest({1, 0}, 2, NodeId(server), start_time);
+  for (const uint32_t server : {0, 1})
+    lags.RecordRequest({1, 0}, kPartitionCount, NodeId(server), start_time);
   lags.RecordReply({1, 0}, NodeId(0), false, start_time + 2ms);
-  lags.RecordRequest({1, 0}, 2, NodeId(2), start_time + 4ms);
+  lags.RecordRequest({1, 0}, kPartitionCount, NodeId(2), start_time + 4ms);
   lags.RecordReply({1, 0}, NodeId(2), false, start_time + 7ms);
   lags.RecordReply({1, 0}, NodeId(1), false, start_time + 30ms);
   EXPECT_EQ(lags.GetLag(NodeId(1)), 28ms);
@@ -91,10 +93,11 @@ TEST(ReplyLagsSampleTest, HedgeAndOvertakenRequestCountFromTheirOwnSendTimes) {
 TEST(ReplyLagsSampleTest, MissingReplyCountsAsLateAndRefusalGivesNoSample) {
   ReplyLags lags(kReplyTimeout);
   const TimePoint start_time;
-  for (const uint32_t server : {0, 1, 2}) lags.RecordRequest({1, 0}, 3, NodeId(server), start_time);
+  for (const uint32_t server : {0, 1, 2})
+    lags.RecordRequest({1, 0}, kPartitionCount, NodeId(server), start_time);
   lags.RecordReply({1, 0}, NodeId(0), true, start_time + 1ms);
   lags.RecordReply({1, 0}, NodeId(1), false, start_time + 2ms);
-  lags.RecordRequest({2, 0}, 3, NodeId(1), start_time + kReplyTimeout);
+  lags.RecordRequest({2, 0}, kPartitionCount, NodeId(1), start_time + kReplyTimeout);
   EXPECT_EQ(lags.GetLag(NodeId(0)), std::nullopt);
   EXPECT_EQ(lags.GetLag(NodeId(1)), 0ms);
   EXPECT_EQ(lags.GetLag(NodeId(2)), kReplyTimeout);
