@@ -20,4 +20,4 @@ Every arrangement is valid by itself, so a power failure that loses a swap cause
 
 **Test.** `test_restore_in_place_after_a_crash_is_refused`, with a restore that overwrites all files and one that skips unchanged ones.
 
-**Cost.** One rename for each record on each controller, and about 30 ms at its start.
+**Cost.** One rename for each record on each controller, and a few ticks of the kernel's clock for each marker at its start. In a loop on ext4, an append with its `fdatasync` took a median of 0.137 ms with the swap and 0.132 ms without.

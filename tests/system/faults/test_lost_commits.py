@@ -4,10 +4,11 @@ import http.client
 import re
 import shutil
 import subprocess
+import time
 
 import pytest
 from harness.fault_cluster import FaultCluster
-from harness.processes import run_neurocut, wait_until
+from harness.processes import TIMEOUT_SECONDS, run_neurocut, wait_until
 from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 from neurocut import Client, ClusterChangedWarning, NeurocutError
 from test_controller_recovery import inject_into_calls
@@ -432,6 +433,30 @@ def test_leftover_bare_majority_option_loses_no_commit(create_scenario, has_outa
     assert get_cluster_id(cluster) == cluster.read_config()["cluster_id"]
     with open_client(cluster) as client:
         assert client.get_applied_sequences("ledger") == [range(2)]
+
+
+def test_bare_majority_recovers_from_the_disk_of_a_new_learner(create_scenario):
+    cluster, _ = start_and_copy_controllers(create_scenario)
+    train_batches(cluster, 3)
+    expected_state = cluster.get_gateway().get_model_state()
+    cluster.wait_for_checkpoint()
+    # Commits end first, so that controller-2 has all of them.
+    cluster.kill_nodes(*cluster.list_names("server"))
+    cluster.wait_for_phase("blocked")
+    cluster.kill_nodes("controller-2")
+    [old_member] = cluster.get_data_directory("controller-2").glob("etcd/member-[ab]")
+    cluster.launch_node("controller-2")
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while old_member.exists():
+        assert time.monotonic() < deadline, "controller-2 did not replace its member"
+        time.sleep(0.0005)
+    cluster.processes["controller-2"].kill()
+    cluster.stop()
+    for name in "controller-0", "controller-1":
+        cluster.wipe_disk(name)
+    accept_bare_majority(cluster, *cluster.list_names("controller"))
+    cluster.start()
+    assert cluster.get_gateway().get_model_state() == expected_state
 
 
 def test_stop_ends_when_a_controller_returns_with_the_commits(create_scenario):
