@@ -30,7 +30,7 @@ Errors within the line are detected as before. A zeroed line is no longer a guar
 
 The copies that older versions read can lose a write too, and a hot line often gets the same position in a reused buffer. So copying changes the checksum to the number of steps that have used the buffer.
 
-Still missed, as in e6a0ecc: losing both a line's write and that of its side array, and a lost write in the bitmap of copies, which has only parity bits. A pass at an older version then reads the newer line.
+Still missed, as in e6a0ecc: losing both a line's write and that of its side array. The bitmap of copies got [its own check](bug-lost-write-in-bitmap-of-copies.md) later.
 
 ## Cost
 

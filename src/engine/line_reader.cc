@@ -63,7 +63,7 @@ HWY_INLINE hn::Vec<IndexTag> ComputeParities(hn::Vec<IndexTag> words) {
 }
 
 // Replaces addresses[i] and write_counts[i] with those of the copy of line indices[i], if there is
-// one. Returns false on a parity error.
+// one. Returns false on a memory error in the bitmap.
 bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
                 const CellLine** addresses, uint32_t* write_counts) {
   constexpr size_t kLaneCount = hn::MaxLanes(IndexTag());
@@ -71,6 +71,8 @@ bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
   const hn::ScalableTag<uint64_t> tag;
   const hn::Rebind<LineIndex, decltype(tag)> half_tag;
   const RankBitmap::Word* const all_words = old_lines.is_saved().words();
+  const uint32_t* const mirrored_bits = old_lines.mirrored_bits().data();
+  uint32_t errors = 0;
   const auto base = hn::Set(tag, reinterpret_cast<uint64_t>(old_lines.copies()) - sizeof(CellLine));
   HWY_ALIGN RankBitmap::Word words[kIndicesPerBatch];
   HWY_ALIGN uint32_t positions[kIndicesPerBatch];
@@ -79,18 +81,22 @@ bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
   const size_t vector_end = indices.size() - indices.size() % kLaneCount;
   for (size_t line = vector_end; line < indices.size(); ++line) {
     old_lines.is_saved().Prefetch(indices[line]);
+    PrefetchLine(&mirrored_bits[indices[line] / RankBitmap::kIdsPerWord]);
   }
   for (size_t first = 0; first < vector_end; first += kIndicesPerBatch) {
     const size_t count = std::min(kIndicesPerBatch, vector_end - first);
 #pragma GCC unroll 8
     for (size_t line = first; line < first + count; ++line) {
       PrefetchLine(&all_words[indices[line] / RankBitmap::kIdsPerWord]);
+      PrefetchLine(&mirrored_bits[indices[line] / RankBitmap::kIdsPerWord]);
     }
     // A gather is slower on AMD CPUs.
     for (size_t line = 0; line < count; line += kLaneCount) {
 #pragma GCC unroll 16
       for (size_t lane = 0; lane < kLaneCount; ++lane) {
-        words[line + lane] = all_words[indices[first + line + lane] / RankBitmap::kIdsPerWord];
+        const LineIndex word_index = indices[first + line + lane] / RankBitmap::kIdsPerWord;
+        words[line + lane] = all_words[word_index];
+        errors |= all_words[word_index].bits ^ mirrored_bits[word_index];
       }
     }
     for (size_t line = 0; line < count; line += kLaneCount) {
@@ -111,17 +117,17 @@ bool FindCopies(const OldLines& old_lines, std::span<const LineIndex> indices,
                  tag, output);
     }
   }
-  uint32_t parity_errors = 0;
   for (size_t line = vector_end; line < indices.size(); ++line) {
     const RankBitmap::Word word = all_words[indices[line] / RankBitmap::kIdsPerWord];
     const auto [is_member, rank] = word.Find(indices[line]);
-    parity_errors |= RankBitmap::ComputeParity(word);
+    errors |= RankBitmap::ComputeParity(word) |
+              (word.bits ^ mirrored_bits[indices[line] / RankBitmap::kIdsPerWord]);
     addresses[line] = SelectValue(is_member, old_lines.copies() + (rank & ~RankBitmap::kParityBit),
                                   addresses[line]);
     write_counts[line] =
         SelectValue<uint32_t>(is_member, old_lines.write_count(), write_counts[line]);
   }
-  return parity_errors == 0 &&
+  return errors == 0 &&
          hn::AllFalse(index_tag, hn::TestBit(parities, hn::Set(index_tag, 1U << 31)));
 }
 

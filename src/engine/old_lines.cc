@@ -12,6 +12,7 @@ uint64_t OldLines::GetCopyBytes() const {
 
 void OldLines::TouchMemory(size_t line_count) {
   is_saved_.TouchMemory();
+  std::fill_n(mirrored_bits_.data(), mirrored_bits_.size(), 0);
   lines_.Grow(line_count);
   std::fill_n(lines_.data(), line_count, CellLine{});
 }
@@ -27,7 +28,9 @@ bool OldLines::ComputeClearingSlice() {
   if (stale_count_ == 0) return true;
   const size_t count = std::min(stale_count_, kLinesPerSlice);
   stale_count_ -= count;
-  is_saved_.Clear({indices_.data() + stale_count_, count});
+  const std::span<const LineIndex> indices(indices_.data() + stale_count_, count);
+  is_saved_.Clear(indices);
+  for (const LineIndex index : indices) mirrored_bits_[index / RankBitmap::kIdsPerWord] = 0;
   return stale_count_ == 0;
 }
 
@@ -63,6 +66,7 @@ void OldLines::AppendLines(std::span<const CellDifference> records, const CellSt
         PrefetchLine(originals + indices[position]);
         PrefetchLine(write_counts + indices[position]);
         is_saved_.Prefetch(indices[position]);
+        PrefetchLine(&mirrored_bits_[indices[position] / RankBitmap::kIdsPerWord]);
       },
       [&](size_t position) {
         const LineIndex index = indices[position];
@@ -70,6 +74,7 @@ void OldLines::AppendLines(std::span<const CellDifference> records, const CellSt
         copies[position] = originals[index];
         copies[position].AddToSyndrome(write_counts[index] ^ copy_write_count);
         is_saved_.InsertWithParity(index, begin + position);
+        mirrored_bits_[index / RankBitmap::kIdsPerWord] |= 1U << index % RankBitmap::kIdsPerWord;
       });
   store.RecordCheck(syndromes == 0);
 }

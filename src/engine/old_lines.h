@@ -20,10 +20,13 @@ class OldLines {
   // A partition has copies for this many of its last steps.
   static constexpr size_t kMaxStepCount = 4;
 
-  explicit OldLines(size_t cell_count) : is_saved_(cell_count / kCellsPerLine + 1) {}
+  explicit OldLines(size_t cell_count)
+      : is_saved_(cell_count / kCellsPerLine + 1), mirrored_bits_(is_saved_.word_count()) {}
 
   size_t line_count() const { return indices_.size(); }
-  uint64_t GetMemoryBytes() const { return is_saved_.size_bytes() + GetCopyBytes(); }
+  uint64_t GetMemoryBytes() const {
+    return is_saved_.size_bytes() + mirrored_bits_.size_bytes() + GetCopyBytes();
+  }
   // It includes the capacity that earlier steps have left.
   uint64_t GetCopyBytes() const;
 
@@ -42,12 +45,15 @@ class OldLines {
 
   // The rank of a line in is_saved(), without RankBitmap::kParityBit, is its position in copies().
   const RankBitmap& is_saved() const { return is_saved_; }
+  // The bits of each word of is_saved(), in other cache lines. A lost write keeps a word's parity.
+  std::span<const uint32_t> mirrored_bits() const { return mirrored_bits_.span(); }
   const CellLine* copies() const { return lines_.data(); }
   // The checksums of all copies are for this write count, not for that of their originals.
   WriteCount write_count() const { return write_count_; }
 
  private:
   RankBitmap is_saved_;  // The rank is the position in `lines_` and `indices_`.
+  HugePageArray<uint32_t> mirrored_bits_;
   HugePageArray<CellLine> lines_;
   ScratchArray<LineIndex> indices_;
   size_t stale_count_ = 0;  // The leading elements of `indices_` that Clear left in `is_saved_`.

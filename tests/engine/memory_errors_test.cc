@@ -39,6 +39,7 @@ std::multimap<std::string, std::string_view> ListArrays(const Partition& partiti
   for (const auto bytes : partition.bias_bounds().ListArrays()) arrays.emplace("bounds", bytes);
   for (const OldLines& lines : partition.OpenLines(version).old_lines()) {
     arrays.emplace("is_saved", lines.is_saved().bytes());
+    arrays.emplace("mirrored_bits", ViewBytes(lines.mirrored_bits()));
     arrays.emplace("copies", ViewBytes(std::span(lines.copies(), lines.line_count())));
   }
   if (version < partition.newest_version()) {
@@ -84,7 +85,7 @@ TEST(MemoryErrorsTest, StageFailsOrGivesTheIntactReply) {
       }
     }
   }
-  EXPECT_EQ(failure_counts.size(), 11);
+  EXPECT_EQ(failure_counts.size(), 12);
   for (const auto& [name, count] : failure_counts) EXPECT_GT(count, 0) << name;
 }
 
@@ -137,6 +138,31 @@ TEST(MemoryErrorsTest, StageFailsOrGivesTheIntactReplyAfterLostWritesOfAWholeLin
   }
   EXPECT_GT(failure_counts["cells"], 0);
   EXPECT_GT(failure_counts["copies"], 0);
+}
+
+// The bitmap of copies returns to its state before the step, so no line seems to have a copy.
+TEST(MemoryErrorsTest, StageFailsOrGivesTheIntactReplyAfterLostWritesOfTheBitmap) {
+  int failure_count = 0;
+  for (uint64_t seed = 0; seed < 9; ++seed) {
+    SCOPED_TRACE(seed);
+    const auto network = MakeRandomNetwork(seed, {.min_layer_count = 3, .max_layer_size = 14});
+    EngineCluster cluster(*network, {});
+    const Partition& partition = cluster.GetPartition(0, 0);
+    Random random(seed);
+    const model::LabelledRows rows = MakeRandomRows(network->settings(), 6, random);
+    const Version version = cluster.version();
+    LocalPass pass = cluster.StartScoring(rows.rows, version, cluster.parameters());
+    pass.Finish(cluster.workspace());
+    cluster.ApplyStep({&rows, 1});
+    const std::string_view bytes = ListArrays(partition, version).find("is_saved")->second;
+    std::fill_n(const_cast<char*>(bytes.data()), bytes.size(), 0);
+    for (const LocalExchange& exchange : pass.exchanges()) {
+      const auto reply = ComputeReply(cluster, partition, version, exchange.request);
+      EXPECT_EQ(reply.value_or(exchange.reply), exchange.reply);
+      failure_count += reply.ok() ? 0 : 1;
+    }
+  }
+  EXPECT_GT(failure_count, 0);
 }
 
 TEST(MemoryErrorsTest, SetValueKeepsTheKeysAndTheSyndromeOfAnIntactOrCorruptLine) {
