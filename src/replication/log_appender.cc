@@ -4,6 +4,8 @@ namespace neurocut::replication {
 namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 << 20;
+constexpr size_t kMinLargeSegmentBytes = 8 << 20;
+constexpr size_t kMaxLargeSegmentCount = 4;
 // No record is trimmed from memory while a write hangs, so the process halts beyond both limits. A
 // pause of the process exceeds only the first, and a catch-up only the second.
 constexpr std::chrono::seconds kWriteTimeout = 300s;
@@ -33,13 +35,20 @@ void LogAppender::AddSegment(wire::Segment segment, std::optional<NodeId> writer
   if (writer) entry.writer = writer;
   if (entry.location) {
     if (writer) ReportStored(key, *writer);
-  } else if (!entry.is_queued && queued_byte_count_ < kMaxQueuedBytes) {
-    entry.is_queued = true;
-    queued_byte_count_ += segment.ByteSizeLong();
-    const Version last_version(segment.last_version());
-    queued_blocks_.push_back(
-        {{storage::BlockType::kSegment, last_version}, key, std::move(segment)});
+    return;
   }
+  const size_t byte_count = segment.ByteSizeLong();
+  const bool is_large = byte_count >= kMinLargeSegmentBytes;
+  if (entry.is_queued || (is_large ? large_segments_.size() >= kMaxLargeSegmentCount
+                                   : queued_byte_count_ >= kMaxQueuedBytes)) {
+    return;
+  }
+  entry.is_queued = true;
+  const Version last_version(segment.last_version());
+  QueuedBlock block{{storage::BlockType::kSegment, last_version}, key, std::move(segment)};
+  if (is_large) return large_segments_.push_back(std::make_shared<QueuedBlock>(std::move(block)));
+  queued_byte_count_ += byte_count;
+  queued_blocks_.push_back(std::move(block));
 }
 
 StatusOr<std::vector<storage::LogLocation>> LogAppender::WriteBlocks(std::span<QueuedBlock> blocks,
@@ -56,9 +65,12 @@ StatusOr<std::vector<storage::LogLocation>> LogAppender::WriteBlocks(std::span<Q
 }
 
 void LogAppender::WriteQueuedBlocks(uint64_t retention_limit) {
-  if (is_writing_ || queued_blocks_.empty()) return;
+  if (is_writing_ || (queued_blocks_.empty() && large_segments_.empty())) return;
   is_writing_ = true;
   write_start_time_ = environment_.GetTime();
+  has_written_part_last_ =
+      queued_blocks_.empty() || (!large_segments_.empty() && !has_written_part_last_);
+  if (has_written_part_last_) return WriteSegmentPart();
   queued_byte_count_ = 0;
   auto blocks = std::make_shared<std::vector<QueuedBlock>>(std::exchange(queued_blocks_, {}));
   runtime::RunJobWithResult(
@@ -77,6 +89,27 @@ void LogAppender::WriteQueuedBlocks(uint64_t retention_limit) {
             index_.MarkRecordDurable(block.version);
           }
         }
+      });
+}
+
+void LogAppender::WriteSegmentPart() {
+  using Result = StatusOr<std::optional<storage::LogLocation>>;
+  const auto write_part = [this, queued = large_segments_.front()] {
+    if (queued->segment) queued->block.payload = queued->segment->SerializeAsString();
+    queued->segment.reset();
+    Result location = files_.AppendBlockPart(queued->block);
+    if (location.ok() && *location) std::string().swap(queued->block.payload);
+    return location;
+  };
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kDiskWrite, write_part, [this](const Result& location) {
+        if (!location.ok()) {
+          return on_error_(AddContext(location.status(), "cannot write the training log"));
+        }
+        is_writing_ = false;
+        if (!*location) return;
+        MarkSegmentDurable(large_segments_.front()->key, **location);
+        large_segments_.pop_front();
       });
 }
 

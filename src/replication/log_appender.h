@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -14,7 +16,8 @@
 namespace neurocut::replication {
 
 // Appends a LogReplica's records and segments to its files, one group at a time, and marks them as
-// durable in its index. Nothing is written after a failure.
+// durable in its index. Nothing is written after a failure. Groups alternate with the parts of a
+// very large segment, since commits wait for their records.
 class LogAppender {
  public:
   // The reference arguments must outlive this object.
@@ -47,6 +50,7 @@ class LogAppender {
   static StatusOr<std::vector<storage::LogLocation>> WriteBlocks(std::span<QueuedBlock> blocks,
                                                                  storage::LogFiles& files,
                                                                  uint64_t retention_limit);
+  void WriteSegmentPart();
   void MarkSegmentDurable(runtime::SegmentKey key, storage::LogLocation location);
   void ReportStored(runtime::SegmentKey key, NodeId writer);
 
@@ -56,6 +60,8 @@ class LogAppender {
   std::move_only_function<void(Status)> on_error_;
   std::vector<QueuedBlock> queued_blocks_;
   uint64_t queued_byte_count_ = 0;
+  std::deque<std::shared_ptr<QueuedBlock>> large_segments_;  // Disk jobs use the first.
+  bool has_written_part_last_ = false;
   bool is_writing_ = false;
   TimePoint write_start_time_;
 };

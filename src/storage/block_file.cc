@@ -71,11 +71,22 @@ StatusOr<BlockWriter> BlockWriter::Create(runtime::Directory& directory, std::st
 }
 
 StatusOr<uint64_t> BlockWriter::Append(BlockType type, std::string_view payload) {
+  const uint64_t offset = size_;
+  RETURN_IF_ERROR(AppendHeader(type, payload));
+  RETURN_IF_ERROR(AppendBytes(payload));
+  return offset;
+}
+
+Status BlockWriter::AppendHeader(BlockType type, std::string_view payload) {
   BlockHeader header{static_cast<uint32_t>(payload.size()), type, HashBytes(payload)};
   header.header_checksum = header.ComputeChecksum(size_);
-  RETURN_IF_ERROR(file_->Append(ViewBytes(std::array{header})));
-  RETURN_IF_ERROR(file_->Append(payload));
-  return std::exchange(size_, size_ + sizeof(header) + payload.size());
+  return AppendBytes(ViewBytes(std::array{header}));
+}
+
+Status BlockWriter::AppendBytes(std::string_view bytes) {
+  RETURN_IF_ERROR(file_->Append(bytes));
+  size_ += bytes.size();
+  return OkStatus();
 }
 
 Status BlockWriter::Sync() { return file_->Sync(); }

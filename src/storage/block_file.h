@@ -50,6 +50,9 @@ class BlockWriter {
 
   // Returns the block's offset.
   StatusOr<uint64_t> Append(BlockType type, std::string_view payload);
+  // Append in parts: AppendBytes must then get all of `payload`, in order.
+  Status AppendHeader(BlockType type, std::string_view payload);
+  Status AppendBytes(std::string_view bytes);
   Status Sync();
   // Makes the file durable under `final_name`. After a crash that name has the whole file or what
   // it had before.

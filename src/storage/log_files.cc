@@ -13,6 +13,8 @@ constexpr std::string_view kPagePrefix = "ledger-page-";
 constexpr const char* kAppliedBatchTableName = "ledger";
 constexpr const char* kTemporaryAppliedBatchTableName = "ledger.tmp";
 constexpr std::string_view kCopyPrefix = "copy-";
+constexpr const char* kPartialBlockName = "copy-block.tmp";  // Open removes it, by its prefix.
+constexpr size_t kBlockPartBytes = 4 << 20;
 constexpr uint64_t kMaxFileSize = 64 << 20;
 
 bool IsFileFull(const BlockWriter& writer, uint64_t retention_limit) {
@@ -188,6 +190,31 @@ StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> bl
   RETURN_IF_ERROR(writer_->Sync());
   file.size = writer_->size();
   return locations;
+}
+
+StatusOr<std::optional<LogLocation>> LogFiles::AppendBlockPart(const LogBlock& block) {
+  if (!part_writer_) {
+    ASSIGN_OR_RETURN(part_writer_,
+                     BlockWriter::Create(directory_, kPartialBlockName, kLogFormatVersion));
+    RETURN_IF_ERROR(part_writer_->AppendHeader(block.type, block.payload));
+    part_offset_ = 0;
+  }
+  const std::string_view part =
+      std::string_view(block.payload).substr(part_offset_, kBlockPartBytes);
+  RETURN_IF_ERROR(part_writer_->AppendBytes(part));
+  part_offset_ += part.size();
+  if (part_offset_ < block.payload.size()) {
+    RETURN_IF_ERROR(part_writer_->Sync());
+    return std::nullopt;
+  }
+  writer_.reset();  // The open file must have the highest number.
+  RETURN_IF_ERROR(part_writer_->Publish(GetLogName(++file_number_)));
+  LogFileSummary& file = files_[file_number_];
+  file.name = part_writer_->name();
+  file.size = part_writer_->size();
+  file.AddBlock(block.type, block.version.value());
+  part_writer_.reset();
+  return LogLocation{file_number_, kFirstBlockOffset};
 }
 
 Status LogFiles::WriteAppliedBatchTableFile(const std::string& name, BlockType type,

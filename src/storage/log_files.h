@@ -69,6 +69,9 @@ class LogFiles {
   // small share of `retention_limit`, unless that is 0.
   StatusOr<std::vector<LogLocation>> Append(std::span<const LogBlock> blocks,
                                             uint64_t retention_limit = 0);
+  // Syncs the next part of `block` to a temporary file, so that Append can be called in between.
+  // Repeat it with the same block until it returns a location: that file is then part of the log.
+  StatusOr<std::optional<LogLocation>> AppendBlockPart(const LogBlock& block);
   // Writes nothing if the page is already stored.
   Status StoreAppliedBatchTablePage(std::string_view page);
   // `snapshot` is a serialized wire::AppliedBatchTableSnapshot. The pages that it names,
@@ -124,6 +127,8 @@ class LogFiles {
   std::multimap<std::string, UnreadableRange> unreadable_ranges_;  // By file name.
   uint64_t file_number_ = 0;
   std::optional<BlockWriter> writer_;
+  std::optional<BlockWriter> part_writer_;  // Of the block that AppendBlockPart has begun.
+  size_t part_offset_ = 0;                  // In its payload.
   std::vector<LogFileSummary> copies_;
   uint64_t copy_count_ = 0;  // Numbers the temporary files.
 };

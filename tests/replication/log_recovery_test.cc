@@ -45,6 +45,51 @@ struct Controller {
   LogRepairer repairer{environment, log, peers};
 };
 
+wire::Segment MakeSegment(uint64_t number, size_t byte_count) {
+  wire::Segment segment;
+  segment.set_number(number);
+  segment.set_last_version(100);
+  segment.add_batches()->mutable_rows()->resize(byte_count, 'x');
+  return segment;
+}
+
+TEST(LargeSegmentTest, LaterBlocksOvertakeItAndAllSurviveARestart) {
+  SimulatedDisk disk;
+  const std::array segments = {MakeSegment(0, 20 << 20), MakeSegment(1, 1), MakeSegment(2, 1)};
+  const std::vector<runtime::SegmentKey> keys = {{0, 0}, {0, 1}, {0, 2}};
+  {
+    Controller controller(disk);
+    controller.log.AddSegment(segments[0], std::nullopt);
+    controller.log.Advance();
+    controller.log.AddSegment(segments[1], std::nullopt);
+    controller.environment.RunAllJobs();
+    controller.log.Advance();
+    controller.environment.RunAllJobs();
+    EXPECT_TRUE(controller.log.IsSegmentDurable(keys[1]));
+    EXPECT_FALSE(controller.log.IsSegmentDurable(keys[0]));
+    controller.WriteFiles();
+    EXPECT_TRUE(controller.log.IsSegmentDurable(keys[0]));
+    controller.log.AddSegment(segments[2], std::nullopt);
+    controller.WriteFiles();
+    // The process ends during this write.
+    controller.log.AddSegment(MakeSegment(3, 20 << 20), std::nullopt);
+    controller.log.Advance();
+    controller.environment.RunAllJobs();
+  }
+  Controller controller(disk);
+  EXPECT_FALSE(controller.log.IsSegmentDurable({0, 3}));
+  const std::vector<std::string> names = disk.ListFiles().value();
+  for (const std::string& name : names) EXPECT_FALSE(name.ends_with(".tmp"));
+  std::vector<wire::Segment> stored_segments;
+  controller.log.ReadSegments(
+      keys, [&](std::vector<wire::Segment> result) { stored_segments = std::move(result); });
+  controller.environment.RunAllJobs();
+  ASSERT_EQ(stored_segments.size(), segments.size());
+  for (size_t index = 0; index < segments.size(); ++index) {
+    EXPECT_TRUE(stored_segments[index].SerializeAsString() == segments[index].SerializeAsString());
+  }
+}
+
 TEST(RowKeyStorageTest, ControllerAtThePageLimitReplacesItsOldestPages) {
   constexpr LearnedRowLimits kLimits;
   // Page i has only the id key i.

@@ -23,8 +23,10 @@ TEST(LogRepairerTest, BoundsTheBytesOfAReply) {
     log.AddSegment(segment, std::nullopt);
     request.add_segments()->set_number(number);
   }
-  log.Advance();
-  environment.RunAllJobs();
+  while (!log.IsSegmentDurable({0, kSegmentCount - 1})) {
+    log.Advance();
+    environment.RunAllJobs();
+  }
 
   const PeerTracker peers(environment);
   LogRepairer repairer(environment, log, peers);
