@@ -1,4 +1,4 @@
-# An export delayed scores
+# An export delays scores (partly fixed)
 
 Found by a model measuring [exports](export.md#exports-near-capacity).
 
@@ -8,4 +8,12 @@ Found by a model measuring [exports](export.md#exports-near-capacity).
   It ignores a share that is under twice that of its last pause, since a cluster on noisy hosts would otherwise slow every export to a fifth.
 - **Tests.** `ExportTest.ScoresDoNotWaitBehindConcurrentReads`, which has 3.7 to 4.2 ms in eight seeds, and `SlowScoreDetectorTest`.
 - **Cost.** An export that makes scores slow takes up to five times as long.
-- **Limits.** A score can still wait for one chunk. The command watches the first gateway that answers, and its 40 ms do not follow `score_latency_target_ms`.
+- **Open.** Near capacity, scores are still late before each pause, and the final check of the files never pauses. A score can wait for one chunk. The command watches the first gateway that answers, and its 40 ms do not follow `score_latency_target_ms`.
+
+The old and the new command took turns on one new cluster of 19 million connections, which shared its cores with them and with `bench`. The machine was busy, and the runs on 32 cores were not repeated.
+
+| Cores; scores a second | Missed scores with the old command, % | With the new one | Seconds, old | Seconds, new |
+|---|---|---|---|---|
+| 2; 3,000 | 8.3, 16.9, 0.6 | 3.5, 0.5, 0 | 4.7, 4.3, 2.3 | 3.8, 4.7, 1.9 |
+| 1; 1,000, with 2.4% misses before any export | 14.2, 3.4, 13.1 | 9.2, 2.2, 2.5 | 10.5, 4.7, 7.8 | 12.7, 5.4, 8.3 |
+| 1; 4,000, with 39% misses before any export and twice the connections; once | 69 | 74 | 46 | **145** |
