@@ -55,8 +55,17 @@ Misses of a client with 50 scores a second, beside bursts of 2,000 requests ever
 | No exception for one connection's burst | With smaller passes, the first answers came while the burst was still arriving, so it counted as growth: 89% of the real bursts got 429. |
 | Count one connection's growth only after 40 ms | `BriefSpareCapacityDoesNotEndTheLimit` failed in 2 of 64 cases. Now the count restarts only if that growth would have started an overload. |
 
+## Short timeouts
+
+In an overload, requests waited longer for larger passes. With `timeout_ms` of 20, that wait took most of the allowed latency, so the limit held the throughput down.
+On-time scores were 50% of the passing rate at first, 103% with six passes, and 159% without the longer wait. At 103%, a fifth of the passing load was still refused after the overload.
+The wait now applies only to timeouts from the latency target on. Dropping it for all was no worse in three simulated clusters, but was not measured on real processes.
+
 ## Limits
 
+- While lost capacity is still taken for a failover, the queue grows until nearly every score with a short timeout expires, although most could be served (`ScoresWithAShortTimeoutAllExpireWhileCapacityIsLost`).
+  Servers would have to drop the passes that cannot finish in time. That was not tried.
 - A burst that drains before the next one arrives is no overload, however long it takes. With a period of 200 ms, the triple load was 54% of the capacity, and 28% of it took over 100 ms, while
-  on-time scores were 129% of the passing rate. Refusing the rest would put no further score on time, and would refuse the backlog of a stalled client too. `timeout_ms` bounds the wait.
+  on-time scores were 129% of the passing rate. Refusing the rest would put no further score on time, and would refuse the backlog of a stalled client too. `timeout_ms` bounds the wait (`BurstsOfASlowTimerAreAnsweredLateAndNotRefused`).
+  A period of 100 ms shows it too, if the triple load is just at the capacity: 14% took over 100 ms.
 - Each connection's first 64 rows do not yield, so a burst on many connections is an ordinary queue.

@@ -235,8 +235,11 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
       std::chrono::round<Duration>(queue.context.median_pass_duration.value().value_or(0ms) *
                                    tuning_.scoring.pass_interval_share),
       std::max(target / 5, queue.context.admission.GetBaseLatency() - target));
-  // An overload needs throughput, and larger passes take less CPU time for each row.
-  const double factor = queue.context.admission.is_overloaded() ? 1 : interval_factor_;
+  // An overload needs throughput, and larger passes take less CPU time for each row. But waiting
+  // for them would take most of the latency that a short timeout allows.
+  const bool needs_large_passes =
+      queue.context.admission.is_overloaded() && queue.waiting.front().ticket.timeout >= target;
+  const double factor = needs_large_passes ? 1 : interval_factor_;
   const auto get_cut_time = [&](Duration full_interval) {
     return queue.cut_time + std::chrono::round<Duration>(full_interval * factor);
   };

@@ -38,5 +38,26 @@ TEST(KnownIssueTest, CostlyBatchDelaysOtherProducersBySeconds) {
   EXPECT_GT(ToSeconds(max_latency), 2);
 }
 
+// journal/bursts.md
+TEST(KnownIssueTest, BurstsOfASlowTimerAreAnsweredLateAndNotRefused) {
+  LoadedCluster run;
+  const Client& client = run.AddClient({.rows_per_second = 3 * 1800, .period = 200ms});
+  run.FinishLoad(1500ms);
+  EXPECT_GT(client.GetShare([](const Exchange& exchange) { return exchange.latency >= 100ms; }),
+            0.01);
+}
+
+// journal/bursts.md. The other two servers could score about four fifths of the load.
+TEST(KnownIssueTest, ScoresWithAShortTimeoutAllExpireWhileCapacityIsLost) {
+  LoadedCluster run;
+  const Client& client = run.AddClient({.rows_per_second = 10'000, .timeout = 50ms});
+  run.scheduler().RunFor(1s);
+  run.cluster().Pause(NodeId(0), 2s);
+  run.scheduler().RunFor(500ms);
+  const uint64_t row_count = client.row_count;
+  run.FinishLoad(500ms);
+  EXPECT_LT(client.row_count - row_count, 2000);
+}
+
 }  // namespace
 }  // namespace neurocut::scoring

@@ -51,6 +51,7 @@ INSTANTIATE_TEST_SUITE_P(Requests, OverloadTest,
                          testing::Values(std::pair(1U, runtime::kDefaultScoreTimeout),
                                          std::pair(64U, runtime::kDefaultScoreTimeout),
                                          std::pair(65U, runtime::kDefaultScoreTimeout),
+                                         std::pair(1U, Duration(20ms)),
                                          std::pair(1U, Duration(50ms)),
                                          std::pair(1U, Duration(100ms))));
 
