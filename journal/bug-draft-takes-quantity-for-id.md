@@ -20,3 +20,4 @@ My first guess, the field's own weight, raised the log loss of true ids by 45% t
 | Its AUC | 0.50 | 0.59 | 0.66 | 0.67 | 0.67 | 0.66 | 0.67 |
 
 The weight is at most 0.1875. **Cost:** a doubtful id that decides the label has a 2% to 3% higher loss, and its rows have four more inputs. Ids that the labels prove, or that are text, are unchanged.
+The drafts of the handbook's first 200,000 payments, the audited sales, and generated 3, 100 and 400 are the same as before. The public tables were not drafted again.
