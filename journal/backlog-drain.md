@@ -61,6 +61,14 @@ Each was switched every 2 to 8 s, at 25,000 scores and 170,000 offered rows a se
 Spares cost 2% ± 4% of the training rate there. But where a request is costly, they starve training: `CommitGapSeedsTest.ScorerPaused` never drained its backlog in 4 of 12 seeds if a gateway kept them until most scorers were busy,
 and in at least 5 of 24 if it kept them until one was. A gain in one of two runs is not worth that.
 
+## Slow version reads after a large step (open)
+
+At 130,000 rows a second, version reads took 13 to 15 ms instead of 5 for the 40 ms after each commit, on all gateways. 0.8% of the rows waited over 25 ms for theirs. At 1x, they took 7 ms for 8 ms.
+
+Applying the record does not explain that. In four traced seconds, the longest event of the three followers on quiet hosts took 1 to 10 ms, and a version read awaits no disk. The coordinator's took 12 to 20 ms.
+We suspect the next step's row reads, which start at the commit and grow with the step as the delay does: each follower sends 2 to 4 MB a second, mostly then, through the tunnel that also carries its version replies. So no majority is idle. That was not tested.
+Reading rows from only a minority of the controllers would test it. Heartbeats also take 3% to 12% of each controller's event loop, probably because each carries the head, which is hashed again.
+
 ## How long a live request can wait on a server
 
 The longest unbroken piece of each kind in a second, in ms, over the 20 s after the first score. Only seconds with at most 1% of steal time count. The times include preemption by the tunnel.
