@@ -35,6 +35,7 @@ struct MemoryStream final : transport::Stream {
   void Flush() override {}
   void AcknowledgeInput() override {}
   size_t GetQueuedByteCount() const override { return 0; }
+  void LimitUnsentBytes(int /*byte_count*/) override {}
   void PauseReading() override { is_paused = true; }
   void ResumeReading() override { is_paused = false; }
   void CloseAfterFlush() override { is_closing = true; }
