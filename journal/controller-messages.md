@@ -47,3 +47,9 @@ All apply from 128 servers on.
 | Servers removed; takeovers | 438; 1 | 0; 0 | 0; 0 |
 | Attempts discarded | 50% | 0 | 0 |
 | Acknowledgement p50; p99, s | 2.1; 3.7 | 0.8; 1.3 | 0.6; 1.2 |
+
+## The coordinator's event loop
+
+In a run on 400 machines under a backlog, a status took the coordinator about 130 us, or 15% of its event loop, against 9 us on a follower. A heartbeat took any controller about 400 us. By reading, both hash the head,
+which sorts its fields with reflection. The desired states now reuse the head's id, and `HashRecord` remembers its last bytes: 4 us instead of 20 for a record of 150 segments, in three alternating local runs.
+The gain on machines was not measured. A profile of 960 local servers under light load showed no function above 2% of the controllers' time.

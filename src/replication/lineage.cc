@@ -1,6 +1,8 @@
 #include "replication/lineage.h"
 
 #include <algorithm>
+#include <string>
+#include <utility>
 
 #include "base/bytes.h"
 #include "runtime/canonical_bytes.h"
@@ -17,8 +19,16 @@ bool ListsClusterId(const wire::AcceptedLoss& loss, const std::string& cluster_i
 
 }  // namespace
 
+// A controller hashes its head for every heartbeat and desired state, and sorting the fields takes
+// far longer than serializing them (journal/controller-messages.md).
 uint64_t HashRecord(const wire::Record& record) {
-  return HashBytes(runtime::SerializeCanonically(record));
+  thread_local std::string last_bytes;
+  thread_local uint64_t last_hash = HashBytes(last_bytes);
+  if (std::string bytes = record.SerializeAsString(); bytes != last_bytes) {
+    last_hash = HashBytes(runtime::SerializeCanonically(record));
+    last_bytes = std::move(bytes);
+  }
+  return last_hash;
 }
 
 wire::RecordId MakeRecordId(const wire::Record& record) {

@@ -24,6 +24,9 @@ class CheckpointPlanner {
   CheckpointPlanner(runtime::Environment& environment, const ReplicaTracker& replicas,
                     Duration interval);
 
+  // Continues the checkpoint of `record`, which an earlier coordinator has started. A new one in
+  // each epoch would never complete while the epochs are shorter than a checkpoint.
+  void ResumeCheckpoint(const wire::Record& record) { StartCheckpoint(record, /*is_paced=*/true); }
   // Chooses the writers from the present view and disks. The other methods use this choice.
   void UpdateWriters();
   // `head` is the newest record, and the servers in the view hold its state.

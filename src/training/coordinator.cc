@@ -34,7 +34,8 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
       recovery_(environment, log, replicas_, connectivity, estimator_, accepted_omission_version),
       admin_({environment, settings, log, reports_, replicas_, checkpoints_, recovery_, queue_},
              snapshot_options, repair_delay),
-      desired_states_(epoch_, replicas_, roles_, checkpoints_, recovery_, admin_),
+      desired_states_(epoch_, environment.topology(), replicas_, roles_, checkpoints_, recovery_,
+                      admin_),
       reporter_(environment, replicas_, checkpoints_, recovery_, peers, reports_, log),
       committer_({environment, log, election, peers, sizer_, replicas_, checkpoints_, queue_,
                   admin_, reporter_, settings.initial_version}),
@@ -46,6 +47,11 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
   if (const wire::Record* head = committer_.FindHead()) {
     replicas_.Reset(head->state(), runtime::ServerSet(head->view()));
     sizer_.ResumeFrom(head->step_row_limit());
+    const uint64_t target_version = head->rollback_candidates().checkpoint_target_version();
+    if (const wire::Record* target = log.FindRecord(Version(target_version));
+        target != nullptr && target_version > head->checkpoint().version()) {
+      checkpoints_.ResumeCheckpoint(*target);
+    }
   } else {
     replicas_.Reset(runtime::MakeInitialState(settings), {});
     EnterMode<StartupMode>(StartupMode::Parts{environment, settings, replicas_, committer_});

@@ -14,10 +14,12 @@ namespace neurocut::training {
 class DesiredStateBuilder {
  public:
   // The reference arguments must outlive this object.
-  DesiredStateBuilder(Epoch epoch, const ReplicaTracker& replicas,
-                      const dataflow::RoleAssignment& roles, const CheckpointPlanner& checkpoints,
-                      const Recovery& recovery, const Administrator& admin)
+  DesiredStateBuilder(Epoch epoch, const runtime::Topology& topology,
+                      const ReplicaTracker& replicas, const dataflow::RoleAssignment& roles,
+                      const CheckpointPlanner& checkpoints, const Recovery& recovery,
+                      const Administrator& admin)
       : epoch_(epoch),
+        topology_(topology),
         replicas_(replicas),
         roles_(roles),
         checkpoints_(checkpoints),
@@ -26,18 +28,21 @@ class DesiredStateBuilder {
 
   // `timestamp` is that of the status. `head` is null before the first commit.
   wire::Envelope BuildDesiredState(NodeId server, const wire::Timestamp& timestamp,
-                                   const wire::Record* head) const;
+                                   const wire::Record* head);
 
  private:
+  bool MayBeRestoring(NodeId server) const;
   // The members of its group from which `server` may copy deltas or a snapshot.
   std::vector<NodeId> ChooseSources(NodeId server) const;
 
   const Epoch epoch_;
+  const runtime::Topology& topology_;
   const ReplicaTracker& replicas_;
   const dataflow::RoleAssignment& roles_;
   const CheckpointPlanner& checkpoints_;
   const Recovery& recovery_;
   const Administrator& admin_;
+  wire::RecordId head_id_;  // Of the last `head`.
 };
 
 }  // namespace neurocut::training

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 from harness.namespaces import NamespaceCluster
 from harness.processes import TIMEOUT_SECONDS, wait_until
-from harness.workload import BENCH_MODEL, PAYMENT_MODEL, make_batch
+from harness.workload import PAYMENT_MODEL, make_batch
 from known_issue import (
     check_promise,
     is_scoring,
@@ -129,24 +129,6 @@ def test_elections_do_not_renew_the_wait_for_a_dead_server(configure_cluster, re
             time.sleep(4)
         check_promise(exporter.poll() is not None, "the export still waits after 45 s")
     assert exporter.returncode == 0
-
-
-@pytest.mark.manual
-def test_checkpoints_complete_under_load_and_frequent_takeovers(configure_cluster, resources):
-    cluster = configure_cluster(model_text=BENCH_MODEL.replace("5_000", "1_000_000"), partitions=2)
-    cluster.start()
-    rates = {"score_rate": 0, "train_rate": 60_000, "warmup": 0, "duration": 300}
-    start_client(
-        resources, cluster, "bench", quiet=True, history=cluster.add_history_file(), **rates
-    )
-    versions = []
-    for _ in range(18):
-        force_election(cluster)
-        time.sleep(3)
-        versions.append(cluster.fetch_report().get("checkpoint_version", 0))
-    cluster.wait_for_training()
-    checkpoint_count = len({version for version in versions[3:] if version > max(versions[:3])})
-    check_promise(checkpoint_count >= 2, f"the checkpoint versions were {versions}")
 
 
 @pytest.mark.manual

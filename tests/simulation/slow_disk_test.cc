@@ -1,4 +1,6 @@
 // Checkpoint disks that are slow or hang, while the old values of steps fill the memory budget.
+#include <set>
+
 #include "tests/simulation/admin_scenario.h"
 #include "tests/simulation/node_changes.h"
 #include "tests/simulation/unchecked_run.h"
@@ -92,6 +94,25 @@ TEST(SlowDiskTest, RemovalCopiesASnapshotToAWorkingDisk) {
   options.max_added_node_count = 1;
   options.tuning.steps.base_step_memory_bytes = 42'000'000;
   RunScenario(options, run_scenario, 1, [](uint64_t) { return MakeDenseModel(2, 500); });
+}
+
+TEST(SlowDiskTest, CheckpointsThatOutlastEachCoordinatorComplete) {
+  const auto run_scenario = [&](Simulation& run) {
+    const std::vector<NodeId> servers = run.cluster.topology().servers();
+    for (const NodeId server : servers) run.cluster.GetMachine(server).disk_slowdown = 60;
+    std::set<uint64_t> checkpoint_versions;
+    const uint64_t first_epoch = run.cluster.decision().epoch();
+    for (int count = 0; count < 10; ++count) {
+      run.cluster.Pause(run.cluster.GetCoordinator(), 1500ms);
+      run.scheduler.RunFor(4s);
+      checkpoint_versions.insert(GetHead(run).checkpoint().version());
+    }
+    EXPECT_GE(run.cluster.decision().epoch(), first_epoch + 10);
+    EXPECT_GE(checkpoint_versions.size(), 3);
+    for (const NodeId server : servers) run.cluster.GetMachine(server).disk_slowdown = 1;
+  };
+  RunScenario({.partition_count = 1, .checkpoint_interval = 10s}, run_scenario, 1,
+              [](uint64_t) { return MakeDenseModel(2, 500); });
 }
 
 // Training then waits for the checkpoints, since the log could otherwise never be trimmed.
