@@ -8,6 +8,13 @@ namespace neurocut::training {
 
 using runtime::NodeState;
 
+namespace {
+
+// Each change crosses every link and moves some, so a large cluster collects its new servers.
+constexpr Duration kActivationDelayPerServer = 30ms;
+
+}  // namespace
+
 Reconfigurator::Reconfigurator(runtime::Environment& environment, const ReplicaTracker& replicas,
                                const replication::ReportTable& reports, Duration repair_delay)
     : environment_(environment),
@@ -175,6 +182,30 @@ void Reconfigurator::UpdateProgress(const wire::AdminState& state, const wire::R
       progress.awaited = "routers update their links";
     }
   }
+  DelayEarlyActivations();
+}
+
+void Reconfigurator::DelayEarlyActivations() {
+  std::vector<Progress*> ready_servers;
+  size_t joining_count = 0;
+  for (auto& [node, progress] : progress_) {
+    // One that has not started may be waiting for the others, as the launcher's do.
+    if (!topology_.IsServer(node) || topology_.GetState(node) != NodeState::kJoining ||
+        !reports_.IsReporting(node)) {
+      continue;
+    }
+    ++joining_count;
+    if (progress.awaited.empty()) ready_servers.push_back(&progress);
+  }
+  const TimePoint min_ready_time =
+      environment_.GetTime() - topology_.server_count() * kActivationDelayPerServer;
+  const auto is_overdue = [&](const Progress* progress) {
+    return progress->ready_time <= min_ready_time;
+  };
+  if (2 * ready_servers.size() >= joining_count || std::ranges::any_of(ready_servers, is_overdue)) {
+    return;
+  }
+  for (Progress* progress : ready_servers) progress->awaited = "other new servers load";
 }
 
 std::vector<ServerMove> Reconfigurator::PlanRepairs(const ServerHealth& health) {

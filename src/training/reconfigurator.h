@@ -50,6 +50,8 @@ class Reconfigurator {
   std::string_view DescribeMissingSnapshotCopies(const wire::StateId& state) const;
   void UpdateProgress(const wire::AdminState& state, const wire::Record& head,
                       const ServerHealth& health);
+  // Ready servers wait for half of the running joiners, for a time that grows with the cluster.
+  void DelayEarlyActivations();
   std::vector<ServerMove> PlanRepairs(const ServerHealth& health);
   std::optional<wire::Configuration> PlanAutomaticChange(const ServerHealth& health);
 

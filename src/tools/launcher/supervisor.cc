@@ -173,7 +173,8 @@ StatusOr<pid_t> Supervisor::SpawnNode(const cluster::NodeConfig& node) const {
   return pid;
 }
 
-// A server takes a core while it loads, so a large growth would starve the serving nodes.
+// A server takes a core while it loads, so a large growth would starve the serving nodes. But each
+// activation costs every node some work, so hundreds of servers must not join in pairs.
 bool Supervisor::MayStartJoiningServer() const {
   const size_t count =
       std::ranges::count_if(cluster_.config.nodes, [this](const cluster::NodeConfig& node) {
@@ -181,7 +182,9 @@ bool Supervisor::MayStartJoiningServer() const {
         return node.state == runtime::NodeState::kJoining && child != children_.end() &&
                child->second.pid != 0;
       });
-  return count < std::max<size_t>(1, CountAvailableCores() / 2);
+  constexpr size_t kNodesPerJoiningServer = 32;
+  return count < std::max<size_t>({1, CountAvailableCores() / 2,
+                                   cluster_.config.nodes.size() / kNodesPerJoiningServer});
 }
 
 // In reverse order, so that the controllers elect a coordinator while the servers are starting.
