@@ -77,18 +77,12 @@ def draw_due_times(rate: float, begin_seconds: float, end_seconds: float) -> lis
 
 class ConnectionPool:
     def __init__(self, port: int, connection_type: type[Connection], connection_count: int) -> None:
-        self.port, self.connection_type = port, connection_type
         self.selector = selectors.DefaultSelector()
-        self.connections: list[Connection] = []
+        self.connections = [connection_type(port) for _ in range(connection_count)]
+        for connection in self.connections:
+            self.selector.register(connection.stream, selectors.EVENT_READ, connection)
         self.unwritten: set[Connection] = set()
         self.exchanges: list[Exchange] = []
-        self.idle = [self.open_connection() for _ in range(connection_count)]
-
-    def open_connection(self) -> Connection:
-        connection = self.connection_type(self.port)
-        self.selector.register(connection.stream, selectors.EVENT_READ, connection)
-        self.connections.append(connection)
-        return connection
 
     def enqueue_request(self, connection: Connection, request: bytes, due_seconds: float) -> None:
         self.exchanges.append(Exchange(due_seconds))
@@ -123,16 +117,17 @@ class ConnectionPool:
         *,
         is_pipelined: bool = True,
     ) -> list[Exchange]:
-        """Without `is_pipelined`, a request that finds no idle connection opens one."""
+        """Without `is_pipelined`, a request waits for an idle connection."""
+        idle_connections = list(self.connections)
         for index, due_seconds in enumerate(due_times):
-            while due_seconds > time.monotonic() - start_time:
+            while due_seconds > time.monotonic() - start_time or not idle_connections:
                 ready = self.transfer_data(start_time)
                 if not is_pipelined:
-                    self.idle += filter(Connection.is_idle, ready)
+                    idle_connections += filter(Connection.is_idle, ready)
             if is_pipelined:
                 connection = self.connections[index % len(self.connections)]
             else:
-                connection = self.idle.pop() if self.idle else self.open_connection()
+                connection = idle_connections.pop()
             self.enqueue_request(connection, next(requests), due_seconds)
         return self.drain_connections(start_time)
 
