@@ -41,3 +41,24 @@ The other figures of `e6a0ecc` are those of [accuracy.md](../docs/accuracy.md), 
 | 20,000 generated rows, 5% positive | 0.7, 2.0, 0.7 | 1.6, 1.5, 1.9 | 74; 201 |
 | 200,000 of those | 4.4, 3.7, 3.2 | 13.7, 13.1, 12.6 | 174; 1,015 |
 | 200,000 of the handbook's payments, with ids and times | 14.8, 12.8, 12.4 | 11.9, 11.2, 12.9 | About 1,020 in both |
+
+## Accuracy needs that cost
+
+`evaluate` of `622ba7d2`, whose steps grow to 400 to 1,600 rows, ran beside one with the base size, on the same drafted models and with no label delay. All tables have 4% to 9% of positives.
+Single runs; one table on which both took the same steps differed by 0.6%.
+
+| Table | Log loss that growing steps add: all rows; the second half |
+|---|---|
+| The handbook's payments in time order, with 15% of the negatives | **19%; 26%** |
+| The same, shuffled | 2.5%; 1.5% |
+| The sales reports, shuffled | 0.7%; 2.3% |
+| Generated: the range of fraudulent amounts moves every 3,000 rows | 11%; 11% |
+| Generated: only an interaction of two fields changes, every 5,000 rows | 10%; 9% |
+| Generated: the compromised merchant changes every 400, 4,000 or 20,000 rows | 2% to 7%; 2% to 7% |
+| Generated: a weak attack on one of 500 merchants | 0.1%; 0.1% |
+| Generated, with 2 or 9 change points | 0.9%; 0.7% to 0.9% |
+| Four generated tables without drift | At most 0.1% |
+
+We considered a linear model in the client that measures the loss of each step size, and did not build it. It cannot see the changing interaction. A test of the rows' order would also pass the shuffled tables.
+
+`ingest` had seemed [up to 20% slower](ingest-broker-requests.md#cost) too. In 15 alternating pairs on two busy cores, `08100eaa` took 0.72 to 2.3 times as long as `622ba7d2`, and 1.02 in the median. The noise hides any cost of that size.

@@ -22,3 +22,4 @@ The router selects, so replies carry each candidate's logit term, and the last l
 That costs 500 bytes and 0.7 us of the router for each stand-in score ([pass-payloads.md](pass-payloads.md)). Returning
 only sums and counts, and repeating the stage when a count exceeds the limit, would save both. It was not built, because one
 wide row would then add a round trip to every stage of all rows in its pass.
+Scoring passes [now do so](small-passes.md#changes), while the limit has not bound for a long time.

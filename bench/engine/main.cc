@@ -176,10 +176,12 @@ class Benchmark {
     ServerCost cost;
     const uint64_t start_visit_count = cluster_.workspace().visit_count();
     for (Recording& recording : passes) {
-      std::optional<dataflow::StageEvaluator> evaluator;
+      std::vector<std::optional<dataflow::StageEvaluator>> evaluators(
+          cluster_.graph().stage_count());
       engine::GradientAccumulator gradients(partition);
       for (engine::LocalExchange& exchange : recording.exchanges) {
         if (exchange.partition != partition.id()) continue;
+        std::optional<dataflow::StageEvaluator>& evaluator = evaluators[exchange.stage_index];
         cost.request_bytes += exchange.request.size();
         cost.reply_bytes += exchange.reply.size();
         const double start_milliseconds = ReadMilliseconds(options_.thread_count);
