@@ -11,7 +11,7 @@ Found by a model in the logs of [400 machines](where-the-time-goes.md), and repr
 - A silence also counted while the coordinator heard nothing at all.
 
 **Fix.** A silence counts only up to the last ping that another server has answered, plus 30 ms. In a large cluster, many silent servers fail together only once other servers have reported a 64th of all
-as silent too. Only then are all pinged, 64 in each check. Second observers are asked 60 ms before the timeout, not 60 ms into the silence.
+as silent too. All are pinged only after two reported silences of half the timeout, and only 64 in each check. Second observers are asked 60 ms before the timeout, not 60 ms into the silence.
 
 **Tests.** `SilenceDuringTheCoordinatorsOwnStallDoesNotCount` and `LargeClusterStallDetectorTest`. [The measurements](controller-messages.md#a-slow-coordinator) are from the simulator.
 

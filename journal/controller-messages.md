@@ -26,7 +26,7 @@ whenever two were unresponsive, and a hint to every server from a new coordinato
 All apply from 128 servers on.
 
 1. **A status query probes one member of each group,** which probes the others and returns their answers. Those that have not answered after 100 ms are probed again, through another member or directly.
-2. **All servers are pinged only for a [confirmed mass failure](bug-slow-coordinator-removes-servers.md).**
+2. **All servers are pinged only after [long silences that other servers confirm](bug-slow-coordinator-removes-servers.md).**
 3. **Awaited servers are probed half as often,** and at most every 40 ms, since one is late only after 120 ms.
 4. **One status in eight is followed by pings to the other controllers,** which never answer a status.
 5. **A new coordinator sends its hint only to the gateways.**
@@ -47,6 +47,13 @@ All apply from 128 servers on.
 | Servers removed; takeovers | 438; 1 | 0; 0 | 0; 0 |
 | Attempts discarded | 50% | 0 | 0 |
 | Acknowledgement p50; p99, s | 2.1; 3.7 | 0.8; 1.3 | 0.6; 1.2 |
+
+## Real faults
+
+These are single simulated runs of 934 servers, with faults of 2 s. "After" includes other changes to the steps. With a paused server, a killed one, a paused coordinator and a fifth cut off, the longest commit gap was 533 ms before and 504 after.
+
+**A wrong guess:** at first, all servers were pinged only once a 64th of them had been reported. A step of 40 passes waits for too few servers for that. The cut-off fifth then left in ones and twos, and the acknowledgement p99
+rose from 2.0 to 3.5 s. Two long silences now suffice. In a shorter run with only that fault, the p99 was 2.4 s before and 2.2 s after. The tables above predate this correction.
 
 ## The coordinator's event loop
 

@@ -95,11 +95,15 @@ std::vector<NodeId> StallDetector::PingServers(std::span<const NodeId> awaited_s
 void StallDetector::PingAllIfManyAreSilent(std::span<const NodeId> participants,
                                            std::span<const NodeId> unresponsive_servers) {
   if (!next_pinged_server_) {
-    if (unresponsive_servers.size() <= 1) return;
+    // Where stalled hosts are common, only silences that are long and confirmed hint at a zone.
+    const bool needs_confirmation = GetMinConfirmedCount(detector_.topology()) != 0;
+    const Duration min_silence = plan_.timeout_scale * detector_.tuning().pause_timeout / 2;
     const runtime::ServerSet reported_servers = ListReportedServers();
-    const size_t reported_count = std::ranges::count_if(
-        unresponsive_servers, [&](NodeId server) { return reported_servers.Contains(server); });
-    if (reported_count < GetMinConfirmedCount(detector_.topology())) return;
+    const auto is_evidence = [&](NodeId server) {
+      return !needs_confirmation ||
+             (reported_servers.Contains(server) && GetSilence(server) >= min_silence);
+    };
+    if (std::ranges::count_if(unresponsive_servers, is_evidence) <= 1) return;
     next_pinged_server_ = NodeId(0);
   }
   const std::span remaining(std::ranges::lower_bound(participants, *next_pinged_server_),

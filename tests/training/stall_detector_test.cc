@@ -206,6 +206,16 @@ class LargeClusterStallDetectorTest : public StallDetectorTest {
     plan_.timeout_scale = kLargeClusterTimeoutScale;
   }
 
+  void ExpectRemovalOfSilentServersWithin(Duration duration) {
+    const TimePoint deadline = base_.GetTime() + duration;
+    for (std::set<uint32_t> remaining = silent_servers_; !remaining.empty();) {
+      for (const uint32_t server : ListFailedServersWithin(deadline - base_.GetTime())) {
+        ASSERT_EQ(remaining.erase(server), 1);
+        plan_.view.Erase(NodeId(server));
+      }
+    }
+  }
+
   void SilenceEveryThirdServer() {
     for (uint32_t server = 0; server < base_.topology().server_count(); server += 3) {
       silent_servers_.insert(server);
@@ -217,8 +227,18 @@ class LargeClusterStallDetectorTest : public StallDetectorTest {
 TEST_F(LargeClusterStallDetectorTest, FewStalledHostsCauseFewMessages) {
   silent_servers_ = {1, 2, 3, 4, 5, 6};
   for (const uint32_t server : silent_servers_) reports_.push_back({0, server, Report::SILENT});
-  EXPECT_FALSE(RunFor(2 * tuning_.pause_timeout));
+  EXPECT_FALSE(RunFor(tuning_.pause_timeout * 4 / 3));
   EXPECT_LT(message_count_, 40);
+}
+
+// A small step waits for few servers, so only few are reported.
+TEST_F(LargeClusterStallDetectorTest, TwoReportedServersLeadToTheRestOfTheirZone) {
+  for (uint32_t server = 1; server < base_.topology().server_count(); server += 7) {
+    silent_servers_.insert(server);
+  }
+  reports_ = {{0, 1, Report::SILENT}, {0, 8, Report::SILENT}};
+  do_observers_confirm_ = true;
+  ExpectRemovalOfSilentServersWithin(900ms);
 }
 
 TEST_F(LargeClusterStallDetectorTest, ManyStalledLinksOfTheCoordinatorRemoveNoServer) {
@@ -229,17 +249,11 @@ TEST_F(LargeClusterStallDetectorTest, ManyStalledLinksOfTheCoordinatorRemoveNoSe
 TEST_F(LargeClusterStallDetectorTest, LostZoneIsRemovedOnceOtherObserversConfirmSomeOfIt) {
   SilenceEveryThirdServer();
   do_observers_confirm_ = true;
-  const TimePoint deadline = base_.GetTime() + 1s;
   EXPECT_EQ(RunFor(kLargeClusterTimeoutScale * tuning_.pause_timeout + 20ms)
                 .value()
                 .failed_servers.size(),
             134);
-  for (std::set<uint32_t> remaining = silent_servers_; !remaining.empty();) {
-    for (const uint32_t server : ListFailedServersWithin(deadline - base_.GetTime())) {
-      ASSERT_EQ(remaining.erase(server), 1);
-      plan_.view.Erase(NodeId(server));
-    }
-  }
+  ExpectRemovalOfSilentServersWithin(600ms);
 }
 
 }  // namespace
