@@ -44,6 +44,7 @@ RECOVERY_SECONDS = 2  # Until the latency must be as usual, which is then measur
 IDLE_SECONDS = 2  # Before each load. The clients prepare their requests meanwhile.
 # From 300 s on, `verify` also requires a log loss that this little training does not reach.
 BENCH_SECONDS = 295
+TRIAL_COUNT = 3  # A rate must pass this many times in a row.
 RATE_STEP = 0.87
 MIN_RATE = 200
 ROW_POOL_SIZE = 4000
@@ -123,6 +124,10 @@ def count_on_time(exchanges: list[Exchange]) -> int:
     return sum(item.status == 200 and item.latency_seconds < MISS_SECONDS for item in exchanges)
 
 
+def is_passing(exchanges: list[Exchange]) -> bool:
+    return count_on_time(exchanges) >= (1 - MAX_MISS_SHARE) * len(exchanges)
+
+
 def compute_prompt_share(exchanges: list[Exchange]) -> float:
     return sum(item.latency_seconds < PROMPT_SECONDS for item in exchanges) / len(exchanges)
 
@@ -153,8 +158,8 @@ class Clients:
     def find_passing_rate(self, case: Case, capacity: float) -> float | None:
         rate = capacity * min(1, 1000 * MISS_SECONDS / (case.period_ms or 1))
         while (rate := RATE_STEP * rate) >= MIN_RATE:
-            exchanges = self.run_phases(case, [(rate, LEAD_SECONDS)])
-            if count_on_time(exchanges) >= (1 - MAX_MISS_SHARE) * len(exchanges):
+            trials = (self.run_phases(case, [(rate, LEAD_SECONDS)]) for _ in range(TRIAL_COUNT))
+            if all(map(is_passing, trials)):
                 return rate
         return None
 
@@ -181,7 +186,8 @@ class Clients:
             f"  {'pass' if has_passed else 'FAIL'}: on time {on_time_share:.0%} of passing;"
             f" within 100 ms {prompt_share:.2%} (first second {first_share:.1%});"
             f" p50 {before_ms:.1f} ms before, {after_ms:.1f} ms after;"
-            f" {failed_count} of {len(after)} failed after",
+            f" {failed_count} of {len(after)} failed after"
+            + ("" if is_passing(before) else "; the load had not passed just before"),
             flush=True,
         )
         return has_passed
