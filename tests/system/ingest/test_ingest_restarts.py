@@ -3,7 +3,6 @@
 import re
 import time
 
-import pytest
 from harness.kafka_cluster import REQUEST_KEYS
 from harness.late_labels import DAY, START
 from harness.tables import write_table
