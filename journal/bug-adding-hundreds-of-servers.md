@@ -10,6 +10,6 @@ which crosses every link and moves some of them.
 **Fix.** The assignment counts each zone's and host's servers once. `up` starts a 32nd of the nodes at a time, if that is more than half of the cores. A ready server waits until half of the running new servers are ready,
 for at most 30 ms times the servers.
 
-**Test.** `ServersThatLoadInTurnBecomeActiveInFewChanges` needs 22 changes for 24 servers without the wait. The assignment's speed has no test.
+**Test.** `ServersThatLoadInTurnBecomeActiveInFewChanges` needs 22 changes for 24 servers without the wait. The assignment's speed has no test. The real case then took 12 activations and 5.5 minutes, in one run.
 
 **Cost.** Beside slower new servers, one of 1,000 becomes active up to 30 s later. It holds the state meanwhile.

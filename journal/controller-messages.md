@@ -53,7 +53,7 @@ All apply from 128 servers on.
 These are single simulated runs of 934 servers, with faults of 2 s. "After" includes other changes to the steps. With a paused server, a killed one, a paused coordinator and a fifth cut off, the longest commit gap was 533 ms before and 504 after.
 
 **A wrong guess:** at first, all servers were pinged only once a 64th of them had been reported. A step of 40 passes waits for too few servers for that. The cut-off fifth then left in ones and twos, and the acknowledgement p99
-rose from 2.0 to 3.5 s. Two long silences now suffice. In a shorter run with only that fault, the p99 was 2.4 s before and 2.2 s after. The tables above predate this correction.
+rose from 2.0 to 3.5 s. Two long silences now suffice. In a shorter run with only that fault, the p99 was 2.4 s before and 2.2 s after. The tables above predate this correction. With it and with the longer steps of [another change](fewer-step-messages.md), the slow coordinator still removed no server, and the p99 was 1.6 s.
 
 ## The coordinator's event loop
 
