@@ -61,6 +61,31 @@ In an overload, requests waited longer for larger passes. With `timeout_ms` of 2
 On-time scores were 50% of the passing rate at first, 103% with six passes, and 159% without the longer wait. At 103%, a fifth of the passing load was still refused after the overload.
 The wait now applies only to timeouts from the latency target on. Dropping it for all was no worse in three simulated clusters, but was not measured on real processes.
 
+## Real processes
+
+`bench/faults/overload_targets.py --servers 1` ran on six cores of a machine that was building and testing. The server's capacity moved between 6,600 and 13,600 rows a second,
+so a rate that had passed often did not pass a minute later. These runs do not show that the targets hold in three of three; that needs idle cores.
+
+| Clients | Passing rate | On time, % of it | Answered or refused within 100 ms, % | Recovered within 2 s |
+|---|---|---|---|---|
+| Timer of 40 ms | 4,341 | 137, 226, 221 | 100, 100, 100 | 3 of 3 |
+| | 4,650 | 132, 123, 116 | 100, 100, 100 | 3 of 3 |
+| Poisson | 4,341 | 214, 222, 268 | 100, 82, 100 | 3 of 3 |
+| | 6,768 | 106, 160, 172 | 100, 100, 100 | 3 of 3 |
+| | 6,143 | 104, 115, 123 | 100, 100, 100 | 2 of 3 |
+| Pipelined | 5,735 | 129, 107, 41 | 100, 100, 92 | 0 of 3 |
+| | 11,813 | 96, 67, 67 | 99.6, 100, 100 | 0 of 3 |
+| | 4,650 | 144, 152, 9 | 100, 100, 71 | 1 of 3 |
+| gRPC | 11,813 | 92, 86, 78 | 100, 100, 100 | 0 of 3 |
+| | 4,045 | 0, 100, 111 | 0, 100, 100 | 1 of 3 |
+
+The runs under 80% on time, and those at 11,813, had a median of 10 to 775 ms already before the overload, where 2 to 5 ms is usual. `verify` passed on all of these.
+Earlier single runs with two servers met both targets with 32 and 65 rows, with 8 rows on a timer, with gRPC on a timer and with `timeout_ms` of 30, and missed 99% with a timer of 100 ms (89%).
+After two of them, the one with 8 rows and the one with the timeout, 46% and 87% of the scores failed. The cause was not traced, and neither case repeats in simulation.
+
+At 1x on 398 simulated servers, with a paused server and a paused coordinator, 0.0% of the scores were refused with `--noise noisy`, `wakeups` and `noisy-gateways` (seeds 7301 and 7302).
+`RefusesNoBurstOfScores` passed with 36 fresh seeds. Of 8,800 fresh cases of the queue model, 5 failed, and 6 before.
+
 ## Limits
 
 - While lost capacity is still taken for a failover, the queue grows until nearly every score with a short timeout expires, although most could be served (`ScoresWithAShortTimeoutAllExpireWhileCapacityIsLost`).
