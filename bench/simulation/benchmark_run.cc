@@ -1,4 +1,5 @@
 #include "bench/simulation/benchmark_run.h"
+#include "base/drain_trace.h"
 
 #include <fmt/core.h>
 
@@ -130,6 +131,16 @@ StatusOr<RunSummary> RunBenchmark(const std::string& model_path, BenchmarkOption
   const std::unique_ptr<NoisyHosts> noise =
       ListNoiseProfiles().at(options.noise_name)(scheduler, cluster, options.seed);
   scheduler.RunFor(start_time - scheduler.now());
+  TakeTrace();
+  for (int second = 1; second <= static_cast<int>(options.measured_seconds) && options.prints_details; ++second) {
+    scheduler.Schedule(second * 1s, [second] {
+      std::string text;
+      std::istringstream words(TakeTrace());
+      for (std::string word; words >> word;) if (word[0] != '+' || word.starts_with("+seg")) text += " " + word;
+      fmt::print("DT {}{}\n", second, text);
+      fflush(stdout);
+    });
+  }
   TraceCollector traces(scheduler, cluster, start_time + duration);
   UsageRecorder usage(scheduler, cluster, costs);
   if (options.fault_names.empty()) scheduler.RunFor(duration);

@@ -1,4 +1,5 @@
 #include "api/request_pipeline.h"
+#include "base/drain_trace.h"
 
 #include <algorithm>
 
@@ -134,7 +135,8 @@ void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_vi
 void RequestPipeline::ParseRows(BodyType type, std::string& body, std::string_view header_length) {
   const size_t request_index = requests_.size() - 1;
   thread_.parser.UpdateFields(*server_.fields);
-  if (type != BodyType::kTrainJson || thread_.parse_limiter.AdmitInlineTraining(body.size())) {
+  if (type != BodyType::kTrainJson || (Knob("drain_inline", 1) != 0 && thread_.parse_limiter.AdmitInlineTraining(body.size()))) {
+    const TraceTimer timer{type == BodyType::kTrainJson ? "+parse.train" : "+parse.score"};
     if (std::optional<ParsedBody> parsed = thread_.parser.ParseWithinBudget(
             type, body, header_length, {server_.options.limits.max_inline_body_bytes})) {
       const PendingRequest& request = requests_.back();

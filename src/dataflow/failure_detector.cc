@@ -4,6 +4,8 @@
 
 #include "runtime/server_set.h"
 
+#include "base/step_knobs.h"
+
 namespace neurocut::dataflow {
 namespace {
 
@@ -77,6 +79,9 @@ void FailureDetector::HandleLinkFailure(NodeId peer) {
 TimePoint FailureDetector::Await(NodeId peer, Duration ping_delay) {
   if (peer == self()) return kDistantFuture;
   const TimePoint now = GetTime();
+  if (ping_delay == tuning().ping_delay && topology().IsServer(self())) {
+    ping_delay = static_cast<int>(StepKnob("steps_ping_ms", ping_delay / 1ms)) * 1ms;
+  }
   Peer& entry = peers_[peer];
   WatchPeer(peer);
   if (!entry.await_time) entry.await_time = now;
@@ -87,6 +92,7 @@ TimePoint FailureDetector::Await(NodeId peer, Duration ping_delay) {
   if (now < entry.next_check_time) return entry.next_check_time;
   entry.next_check_time = now + tuning().pause_timeout / 2;
   if (now >= entry.next_ping_time) {
+    ++g_step_counts[0];
     entry.next_ping_time = now + topology().server_count() * kPingIntervalPerServer;
     wire::Envelope message;
     message.mutable_ping();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/step_knobs.h"
+
 namespace neurocut::dataflow {
 
 HedgedCall::HedgedCall(ReplicaSelector& selector, HedgeBudget& budget, const Route& route,
@@ -57,11 +59,13 @@ std::optional<NodeId> HedgedCall::ChooseNextNode(bool is_resend) const {
 
 bool HedgedCall::SendToNextNode(absl::FunctionRef<void(NodeId)> send, bool is_resend) {
   std::optional<NodeId> node = std::exchange(first_node_, std::nullopt);
+  const std::optional<NodeId> assigned_node = node;
   if (!node || selector_.IsLate(*node, hedge_delay_) ||
       std::ranges::count(std::span(route_.nodes).first(route_.linked_count), *node) == 0) {
     node = ChooseNextNode(is_resend);
   }
   if (!node) return false;
+  if (assigned_node && node != assigned_node) ++g_step_counts[2];
   send_time_ = selector_.detector().GetTime();
   scheduled_hedge_time_.reset();
   asked_nodes_.Insert(*node);

@@ -46,6 +46,14 @@ class HedgedCall {
   // Returns false if `node` had no pending request.
   bool HandleRefusal(NodeId node);
 
+  void SendDuplicate(NodeId node, absl::FunctionRef<void(NodeId)> send) {
+    asked_nodes_.Insert(node);
+    pending_.push_back({node, selector_.detector().GetTime()});
+    selector_.RecordRequest(node);
+    send(node);
+  }
+  std::optional<NodeId> ChooseDuplicate() const { return selector_.ChooseNode(route_, asked_nodes_, hedge_delay_); }
+
  private:
   TimePoint GetHedgeTime(Duration hedge_delay) const;
   bool IsUnresponsive(NodeId node) const;

@@ -1,6 +1,8 @@
 #include "dataflow/replica_selector.h"
 
 #include <algorithm>
+#include <cmath>
+#include "base/knob_trace.h"
 
 namespace neurocut::dataflow {
 namespace {
@@ -40,12 +42,14 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     return nodes_[node].DecayMean(nodes_[node].mean_queue_delay, now) > kBusyQueueDelay;
   };
   size_t failed_count = 0;
-  size_t extra_count = route.spare_count;
+  size_t extra_count = route.spare_count ? Knob("spares", route.spare_count) : 0;
+  const double outstanding_weight = route.spare_count ? Knob("outstanding", 1) : 1;
   for (const NodeId node : std::span(route.nodes).first(route.preferred_count)) {
     const bool has_failed = !IsInView(node) || detector_.IsUnresponsive(node);
     failed_count += has_failed ? 1 : 0;
     extra_count += has_failed || is_busy(node) ? 1 : 0;
   }
+  const bool uses_lag = is_live && route.spare_count && Knob("tail", 0);
   if (!may_use_spare_nodes_) extra_count = failed_count;
   const size_t preferred_count = std::min(route.preferred_count + extra_count, route.linked_count);
   const size_t active_count = std::min(route.active_count + extra_count, route.linked_count);
@@ -60,9 +64,9 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     const NodeState& state = nodes_[node];
     const Duration wait = detector_.GetWaitDuration(node);
     const bool is_late = IsLate(node, max_wait);
-    const std::pair cost(is_late,
+    const std::pair cost(is_late, prefers_oldest ? -ToSeconds(now - std::max(state.request_time, now - 100s)) : uses_lag ? std::max(GetLag(node) + Knob("lag_base", 1) * 1e-3, ToSeconds(wait) - 1e-3) * (1 + outstanding_weight * state.outstanding_count) :
                          ToSeconds(std::max(state.DecayMean(state.mean_latency, now), wait) + 1us) *
-                             (1 + state.outstanding_count));
+                             (1 + outstanding_weight * state.outstanding_count));
     if (!is_late) ++candidate_count;
     if (best_node && cost >= best_cost) continue;
     best_node = node;
@@ -93,6 +97,21 @@ void ReplicaSelector::RecordQueueDelay(NodeId node, Duration delay) {
   Duration& mean = nodes_[node].mean_queue_delay;
   // With the bound, the queue behind one stall is no standing queue.
   mean += (std::min(delay, 4 * kBusyQueueDelay) - mean) / kSmoothingDivisor;
+}
+
+void ReplicaSelector::RecordLag(NodeId node, Duration lag) {
+  NodeState& state = nodes_[node];
+  const double value = std::min(ToSeconds(lag), Knob("lag_cap", 8) * 1e-3);
+  const TimePoint now = detector_.GetTime();
+  const double age = ToSeconds(now - std::max(state.lag_time, now - 100s));
+  state.lag_time = now;
+  const double weight = std::max({1 / Knob("lag_divisor", 24), 1. / ++state.lag_count, std::min(0.3, age / 4)});
+  state.mean_square_lag += (value * value - state.mean_square_lag) * weight;
+}
+double ReplicaSelector::GetLag(NodeId node) const {
+  const NodeState& state = nodes_[node];
+  const TimePoint now = detector_.GetTime();
+  return std::sqrt(state.mean_square_lag) / (1 + ToSeconds(now - std::max(state.lag_time, now - 100s)) / 10);
 }
 
 void ReplicaSelector::RecordRefusal(NodeId node) {

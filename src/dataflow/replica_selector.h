@@ -46,12 +46,19 @@ class ReplicaSelector {
   // queue adds one more node to the candidates, as a failed one does. But a node that replaces no
   // failed one is a candidate only while it has no such queue itself.
   void RecordQueueDelay(NodeId node, Duration delay);
+  void RecordLag(NodeId node, Duration lag);
+  double GetLag(NodeId node) const;
+  bool is_live = false;
+  mutable bool prefers_oldest = false;
 
  private:
   struct NodeState {
     // Returns `mean` as discounted for the time since the last request.
     Duration DecayMean(Duration mean, TimePoint now) const;
 
+    double mean_square_lag = 0;
+    int lag_count = 0;
+    TimePoint lag_time = kDistantPast;
     Duration mean_latency{};
     Duration mean_queue_delay{};
     TimePoint request_time = kDistantPast;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/step_knobs.h"
+
 namespace neurocut::dataflow {
 namespace {
 
@@ -30,6 +32,9 @@ void ReplicaWeights::ObserveStep(const std::map<NodeId, LatencySum>& latencies) 
   const auto get_mean = [](const LatencySum& sum) {
     return ToSeconds(sum.duration / sum.request_count + 1us);
   };
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (groups[index].request_count != 0) g_group_latencies[index] += (get_mean(groups[index]) - g_group_latencies[index]) / 8;
+  }
   for (const auto& [server, sum] : latencies) {
     const double ratio = get_mean(sum) / get_mean(groups[topology_.GetPartition(server).value()]);
     double& cost = costs_[server];
@@ -43,7 +48,7 @@ void ReplicaWeights::ObserveStep(const std::map<NodeId, LatencySum>& latencies) 
 std::string ReplicaWeights::EncodeWeights(const runtime::ServerSet& trainers) const {
   std::string weights(topology_.servers().back().value() + 1, '\0');
   for (const NodeId server : trainers.ListServers()) {
-    weights[server.value()] = static_cast<char>(std::lround(kUnitWeight / costs_[server]));
+    weights[server.value()] = static_cast<char>(std::lround(kUnitWeight / std::pow(costs_[server], StepKnob("steps_weight_power", 1))));
   }
   return weights;
 }

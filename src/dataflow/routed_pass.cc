@@ -1,9 +1,13 @@
 #include "dataflow/routed_pass.h"
+#include "base/drain_trace.h"
 
 #include <algorithm>
 
 #include "base/bytes.h"
 #include "dataflow/replica_weights.h"
+#include "base/knob_trace.h"
+
+#include "base/step_knobs.h"
 
 namespace neurocut::dataflow {
 namespace {
@@ -55,6 +59,7 @@ std::optional<size_t> RoutedPass::FindCall(NodeId server) const {
 void RoutedPass::StartHop() {
   const Hop hop = pass_.hop();
   hop_start_time_ = traced_time_ = router_.detector_.GetTime();
+  if (options_.pass_class == wire::LIVE_SCORING) { g_early_hop_count = hop.stage_index; g_hop_pass = hop.stage_index == 0 ? id_ : g_hop_pass; if (g_hop_pass == id_) g_newest_stage = hop.stage_index; }
   next_check_time_ = kDistantPast;
   unanswered_count_ = hop.partitions.size();
   request_.mutable_stage_request()->set_stage_index(hop.stage_index);
@@ -73,12 +78,40 @@ void RoutedPass::StartHop() {
       SendRequest(index, stage_servers_[hop.stage_index][index]);
     } else {
       const PartitionId partition = hop.partitions[index];
+      std::optional<NodeId> assigned_node;
+      if (!hop.is_backward) {
+        assigned_node = AssignReplica(router_.detector_.topology().ListGroupMembers(partition),
+                                      options_.server_weights, options_.position);
+      }
+      if (const int dial = StepKnob("steps_dial", 0); assigned_node && dial != 0) {
+        Route& route = router_.routes_[partition.value()];
+        const auto get_weight = [&](NodeId node) { return int{static_cast<uint8_t>(options_.server_weights[node.value()])}; };
+        const auto found = std::ranges::find(route.nodes, *assigned_node);
+        int best_weight = 0;
+        for (const NodeId node : std::span(route.nodes).first(route.linked_count)) best_weight = std::max(best_weight, get_weight(node));
+        if (found != route.nodes.end() && found >= route.nodes.begin() + route.linked_count &&
+            (dial == 2 || 2 * best_weight < get_weight(*assigned_node))) {
+          std::rotate(route.nodes.begin(), found, found + 1);
+          ++route.linked_count, ++route.preferred_count, ++route.active_count;
+        }
+      }
+      if (assigned_node && StepKnob("steps_nearest", 0) != 0) {
+        // The nearest linked trainer with a weight, in place of the fastest one.
+        const Route& route = router_.routes_[partition.value()];
+        assigned_node = std::ranges::min(std::span(route.nodes).first(route.preferred_count), {}, [&](NodeId node) {
+          return std::abs(int64_t{node.value()} - int64_t{assigned_node->value()});
+        });
+      }
       call.hedged.emplace(
           options_.pass_class == wire::BULK_SCORING ? router_.bulk_selector_ : router_.selector_,
           router_.hedge_budget_, router_.routes_[partition.value()], hedge_delay,
           hop.is_backward ? stage_servers_[hop.stage_index][index]
-                          : AssignReplica(router_.detector_.topology().ListGroupMembers(partition),
-                                          options_.server_weights, options_.position));
+                          : assigned_node);
+      if (options_.is_retained && StepKnob("steps_hedge", 1) == 0) {
+        call.hedged->SetMinHedgeDelay(300ms);
+      } else if (options_.is_retained && StepKnob("steps_hedge", 1) == 3) {
+        if (IsRetainedForwardHop()) call.hedged->SetMinHedgeDelay(router_.group_latencies_[partition.value()]);
+      } else
       if (IsRetainedForwardHop()) {
         call.hedged->SetMinHedgeDelay(kGroupLatencyHedgeFactor *
                                       router_.group_latencies_[partition.value()]);
@@ -96,9 +129,14 @@ void RoutedPass::SendRequest(size_t call_index, NodeId server) {
   pass_.EncodeRequest(pass_.hop().partitions[call_index], *request.mutable_payload());
   if (request.is_backward()) AddBackwardFields(call_index, server);
   Call& call = calls_[call_index];
+  if (options_.pass_class == wire::LIVE_SCORING) {
+    Trace(call.is_sent ? "R.hedge" : router_.roles_.IsTrainer(server) ? "R.trainer" : "R.scorer");
+  }
   if (!std::exchange(call.is_sent, true)) call.send_delay = now - hop_start_time_;
   environment.Send(server, request_);
+  ++g_step_counts[1];
   environment.FlushMessages();  // It travels while the next request is encoded.
+  if (options_.pass_class == wire::LIVE_SCORING) TRACE(2, "S %ld %lu %d %u %zu\n", TraceNow() % 1000000000, id_ % 100000, (int)request.stage_index(), (unsigned)server.value(), request.payload().size());
   if (options_.is_retained && !request.is_backward()) {
     forward_hops_.back()[call_index].set_payload(request.payload());
   }
@@ -123,6 +161,7 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
   if (options_.pass_class == wire::LIVE_SCORING && !reply.is_declined()) {
     router_.selector_.RecordQueueDelay(server, reply.queue_us() * 1us);
   }
+  if (options_.pass_class == wire::LIVE_SCORING) TRACE(2, "R %ld %lu %d %u %u %u %d\n", TraceNow() % 1000000000, id_ % 100000, (int)reply.stage_index(), (unsigned)server.value(), (unsigned)reply.residence_us(), (unsigned)reply.queue_us(), (int)reply.is_declined());
   const std::optional<size_t> index = FindCall(server);
   if (!index) return;
   const Hop hop = pass_.hop();
@@ -146,6 +185,10 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
     stage_servers_[hop.stage_index][*index] = server;
     GetHedgePolicy().ObserveLatency(router_.detector_.GetTime() - hop_start_time_, row_count_);
     if (options_.is_retained) CancelOtherRequests(*call.hedged, server);
+    if (options_.pass_class == wire::LIVE_SCORING) {
+      Duration& mean = router_.group_latencies_[hop.partitions[*index].value()];
+      mean += (std::min<Duration>(reply_latency - call.rank * std::chrono::round<Duration>(Knob("rank_us", 50) * 1us), 2 * mean + 1ms) - mean) / 32;
+    }
     if (const auto latency = call.hedged->HandleReply(server); latency && IsRetainedForwardHop()) {
       Duration& mean = router_.group_latencies_[hop.partitions[*index].value()];
       mean += (*latency - mean) / kGroupLatencySmoothingDivisor;
@@ -155,6 +198,9 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
   if (IsRetainedForwardHop()) {
     forward_hops_.back()[*index].set_range_count(reply.range_count());
     forward_hops_.back()[*index].set_reply_hash(HashBytes(reply.payload()));
+  }
+  if (options_.pass_class == wire::LIVE_SCORING && unanswered_count_ == 1) {
+    Trace(router_.roles_.IsTrainer(server) ? "L.trainer" : "L.scorer", reply_latency);
   }
   --unanswered_count_;
   ScheduleHedges();
@@ -172,7 +218,8 @@ void RoutedPass::HandleReply(NodeId server, const wire::StageReply& reply) {
 void RoutedPass::ScheduleHedges() {
   if (unanswered_count_ == calls_.size() / 2) next_check_time_ = kDistantPast;
   // A training hop's usual latency is mostly queueing, and so says little about one slow server.
-  if ((options_.pass_class != wire::LIVE_SCORING && !IsRetainedForwardHop()) ||
+  const bool hedges_backward = options_.is_retained && StepKnob("steps_hedge", 1) >= 2;
+  if ((options_.pass_class != wire::LIVE_SCORING && !IsRetainedForwardHop() && !hedges_backward) ||
       unanswered_count_ > calls_.size() / 2)
     return;
   const TimePoint now = router_.detector_.GetTime();
@@ -184,9 +231,10 @@ void RoutedPass::ScheduleHedges() {
       GetHedgePolicy().GetDelayAfterMedian(router_.detector_.tuning(), row_count_);
   // A shorter delay of one request hardly delays a step.
   const Duration min_delay =
-      IsRetainedForwardHop() ? router_.detector_.tuning().ping_delay / 2 : Duration();
+      options_.is_retained ? router_.detector_.tuning().ping_delay / (StepKnob("steps_hedge", 1) == 3 ? 4 : 2) : Duration();
+  const double scale = options_.is_retained ? 1 : Knob("hedge", 1);
   for (Call& call : calls_) {
-    if (delay && call.hedged) call.hedged->ScheduleHedge(now + std::max(*delay, min_delay));
+    if (delay && call.hedged) call.hedged->ScheduleHedge(now + std::max(std::chrono::round<Duration>(*delay * scale), min_delay));
   }
 }
 
@@ -282,11 +330,43 @@ TimePoint RoutedPass::Advance() {
   next_check_time_ = kDistantFuture;
   // If most replies are late, the cause is more likely this node than any of the servers.
   const bool may_hedge = unanswered_count_ <= std::max<size_t>(1, calls_.size() / 2);
-  for (size_t index = 0; index < calls_.size(); ++index) {
+  const bool is_new_hop = options_.pass_class == wire::LIVE_SCORING && !calls_[0].is_sent && unanswered_count_ == calls_.size();
+  std::vector<size_t> order(calls_.size());
+  for (size_t index = 0; index < order.size(); ++index) order[index] = index;
+  if (options_.pass_class == wire::LIVE_SCORING && !calls_[0].is_sent && Knob("slow_first", 0)) {
+    std::ranges::stable_sort(order, std::greater(), [&](size_t index) { return router_.group_latencies_[pass_.hop().partitions[index].value()]; });
+  }
+  for (int rank = 0; const size_t index : order) {
+    if (!calls_[index].is_sent) calls_[index].rank = rank++;
     if (!calls_[index].hedged) continue;
     const auto send_request = [this, index](NodeId server) { SendRequest(index, server); };
     next_check_time_ =
         std::min(next_check_time_, calls_[index].hedged->Advance(may_hedge, send_request));
+  }
+  if (is_new_hop) {
+    std::vector<std::pair<double, size_t>> lags;
+    for (size_t index = 0; index < calls_.size(); ++index) {
+      const auto& requests = calls_[index].hedged->pending_requests();
+      if (!requests.empty()) lags.emplace_back(-router_.selector_.GetLag(requests[0].node), index);
+    }
+    std::ranges::sort(lags);
+    const double share = g_is_forwarding ? 0 : Knob("twice", 0);
+    const size_t count = std::min<size_t>(lags.size(), share * calls_.size() + 0.5);
+    const auto duplicate = [&](size_t index) {
+      if (const auto node = calls_[index].hedged->ChooseDuplicate(); node && !router_.selector_.IsLate(*node, 10ms)) {
+        calls_[index].hedged->SendDuplicate(*node, [this, index](NodeId server) { SendRequest(index, server); });
+      }
+    };
+    for (size_t rank = 0; rank < count; ++rank) duplicate(lags[rank].second);
+    for (size_t rank = count; rank < lags.size(); ++rank) {
+      if (router_.detector_.DrawRandomBits() % 1000 >= 1000 * Knob("explore", 0)) continue;
+      router_.selector_.prefers_oldest = true;
+      duplicate(lags[rank].second);
+      router_.selector_.prefers_oldest = false;
+    }
+    Router::RecentHop& hop = router_.recent_hops_.emplace_back(id_, pass_.hop().stage_index);
+    for (const Call& call : calls_) for (const auto& request : call.hedged->pending_requests()) hop.asked.Insert(request.node);
+    if (router_.recent_hops_.size() > 32) router_.recent_hops_.pop_front();
   }
   return next_check_time_;
 }

@@ -77,6 +77,7 @@ class RoutedPass {
   struct Call {
     bool is_answered = false;
     bool is_sent = false;
+    int rank = 0;
     Duration send_delay{};             // From the hop's start to the first request.
     std::optional<HedgedCall> hedged;  // Until it is answered.
   };

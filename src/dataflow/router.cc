@@ -27,6 +27,7 @@ Router::Router(FailureDetector& detector, const plan::StageGraph& graph,
       group_latencies_(detector.topology().partition_count),
       next_pass_id_(detector.DrawRandomBits() >> 1) {
   UpdateRoutes();
+  selector_.is_live = true;
   for (auto& policies : hedge_policies_) {
     policies[wire::BULK_SCORING].set_live_policy(policies[wire::LIVE_SCORING]);
   }
@@ -54,6 +55,11 @@ void Router::SetLateServers(runtime::ServerSet servers) {
 }
 
 void Router::HandleReply(NodeId server, const wire::StageReply& reply) {
+  for (RecentHop& hop : recent_hops_) {
+    if (hop.pass_id != reply.pass_id() || hop.stage != reply.stage_index() || reply.is_declined() || !hop.asked.Contains(server)) continue;
+    if (hop.first_reply_time == TimePoint()) hop.first_reply_time = detector_.GetTime();
+    selector_.RecordLag(server, detector_.GetTime() - hop.first_reply_time);
+  }
   if (const auto found = passes_.find(reply.pass_id()); found != passes_.end()) {
     found->second->HandleReply(server, reply);
   }

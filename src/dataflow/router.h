@@ -1,4 +1,5 @@
 #pragma once
+#include <deque>
 
 #include <array>
 #include <cstdint>
@@ -40,6 +41,8 @@ class Router {
   TimePoint Advance();
 
  private:
+  struct RecentHop { RecentHop(uint64_t id, uint32_t index) : pass_id(id), stage(index) {} uint64_t pass_id; uint32_t stage; TimePoint first_reply_time{}; runtime::ServerSet asked; };
+  std::deque<RecentHop> recent_hops_;
   friend class RoutedPass;
 
   // Follows a change of the roles. Running passes use the new routes too.

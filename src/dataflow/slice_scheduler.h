@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/drain_trace.h"
 #include "base/time.h"
 #include "wire/passes.pb.h"
 
@@ -33,8 +34,8 @@ class SliceScheduler {
 
   // `compute` runs one slice of a class, or returns false if that has no work. So does this method.
   bool ComputeSlice(OverdueWork overdue, absl::FunctionRef<bool(wire::PassClass)> compute) {
-    const std::array<int64_t, 3> strides = {4, overdue.has_step ? 1 : 16,
-                                            overdue.has_bulk_request ? 16 : 64};
+    const std::array<int64_t, 3> strides = {32, overdue.has_step ? 8 : 128,
+                                            overdue.has_bulk_request ? 128 : 512};
     std::array classes = {wire::LIVE_SCORING, wire::TRAINING, wire::BULK_SCORING};
     std::ranges::sort(classes, {}, [&](wire::PassClass pass_class) {
       return std::pair(virtual_times_[pass_class] + strides[pass_class], pass_class);
@@ -43,7 +44,7 @@ class SliceScheduler {
     if (chosen == classes.end()) return false;
     virtual_times_[*chosen] += strides[*chosen];
     for (const auto* idle = classes.begin(); idle != chosen; ++idle) {
-      const int64_t slice_count = *idle == wire::BULK_SCORING ? kMaxSavedBulkSliceCount : 1;
+      const int64_t slice_count = *idle == wire::BULK_SCORING ? kMaxSavedBulkSliceCount : *idle == wire::LIVE_SCORING && Knob("drain_sched", 0) != 0 ? 8 : 1;
       virtual_times_[*idle] =
           std::max(virtual_times_[*idle], virtual_times_[*chosen] - slice_count * strides[*idle]);
     }
@@ -59,6 +60,9 @@ class SliceScheduler {
     const int64_t charge = last_stride_ * std::clamp<int64_t>(duration / kMaxUsualSliceDuration - 1,
                                                               0, kMaxChargedSliceCount);
     if (last_class_ == wire::LIVE_SCORING) {
+      if (duration > 0ns && duration < 400us && Knob("drain_sched", 0) != 0) {
+        virtual_times_[last_class_] -= last_stride_ * (400us - std::max<Duration>(duration, 50us)) / 400us;
+      }
       preemption_credit_ = std::min(preemption_credit_ + charge, kMaxPreemptionCredit);
       return;
     }
@@ -71,7 +75,7 @@ class SliceScheduler {
   static constexpr Duration kMaxUsualSliceDuration = 1ms;
   static constexpr int64_t kMaxChargedSliceCount = 50;  // A longer slice included a pause.
   // One training slice with the highest charge.
-  static constexpr int64_t kMaxPreemptionCredit = 16 * kMaxChargedSliceCount;
+  static constexpr int64_t kMaxPreemptionCredit = 128 * kMaxChargedSliceCount;
   // Only bulk scoring saves slices while it has no work, so that its small share does not make an
   // occasional request slow.
   static constexpr int64_t kMaxSavedBulkSliceCount = 8;

@@ -1,4 +1,5 @@
 #include "dataflow/stage_runner.h"
+#include "base/drain_trace.h"
 
 #include <utility>
 
@@ -146,6 +147,7 @@ wire::StageReply StageRunner::MakeReplyFields(const StageTask& task) {
     return fields;
   }
   const TimePoint now = environment_.GetTime();
+  Trace("res", now - task.arrival_time);
   fields.set_residence_us((now - task.arrival_time) / 1us);
   fields.set_queue_us(queue_meters_[task.is_bulk ? 1 : 0].RecordReply(task.arrival_time, now) /
                       1us);

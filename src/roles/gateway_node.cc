@@ -1,10 +1,12 @@
 #include "roles/gateway_node.h"
+#include "base/drain_trace.h"
 
 #include <algorithm>
 
 #include "runtime/guards.h"
 #include "runtime/process_probe.h"
 #include "scoring/required_fields.h"
+#include "base/knob_trace.h"
 
 namespace neurocut::roles {
 
@@ -91,6 +93,12 @@ void GatewayNode::HandleLinkFailure(NodeId peer) {
 void GatewayNode::Score(runtime::ScoreRequest request,
                         runtime::ReplyHandler<runtime::ScoreReply> on_reply) {
   if (!versions_.history_status().ok()) return on_reply(versions_.history_status());
+  on_reply = [this, start = environment_.GetTime(), on_reply = std::move(on_reply)](StatusOr<runtime::ScoreReply> reply) mutable {
+    const Duration latency = environment_.GetTime() - start;
+    Trace(!reply.ok() ? (absl::IsResourceExhausted(reply.status()) ? "S.429" : "S.fail") : reply->stage_times.is_forwarded ? "S.fwd" : "S.own", latency);
+    if (reply.ok() && latency > 45ms) Trace("S.late");
+    on_reply(std::move(reply));
+  };
   if (request.absent_fields.empty())
     return forwarder_.Score(std::move(request), std::move(on_reply));
   // A local score completes a version read, so the check sees every acknowledged admin action.
@@ -153,13 +161,29 @@ TimePoint GatewayNode::Advance() {
     next_detection_time_ = environment_.Advance();
     versions_.set_failures(environment_.MakeReport());
     UpdateRelay();
+    Trace("backlog", batches_.HasBacklog() ? 1.0 : 0.0);
+    if (routed_record_) {
+      const runtime::ServerSet view(routed_record_->view());
+      double scorer_count = 0;
+      const auto servers = view.ListServers();
+      for (const NodeId server : servers) scorer_count += environment_.topology().IsMember(server) && !roles_.IsTrainer(server);
+      Trace("view", static_cast<double>(servers.size()));
+      Trace("scorers", scorer_count);
+    }
     ReportTrafficIfDue();
   }
   if (auto record = versions_.GetPassVersion().record; record != routed_record_) {
     if (record) router_.SetView(runtime::ServerSet(record->view()));
     routed_record_ = std::move(record);
   }
-  router_.selector().set_may_use_spare_nodes(!batches_.HasBacklog());
+  router_.selector().set_may_use_spare_nodes(Knob("drain_spares", 0) != 0 || !batches_.HasBacklog());
+  if (Knob("read_late", 0) || Knob("cut_stage", 0)) {
+    const int stage = g_newest_stage;
+    const TimePoint time = std::min({forwarder_.Advance(), scores_.Advance(), queries_.Advance(), admin_.Advance(),
+                   exports_.Advance(), Knob("read_late", 0) ? kDistantFuture : versions_.Advance(), router_.Advance(), versions_.Advance(), batches_.Advance(),
+                   next_detection_time_});
+    return g_newest_stage > stage ? kDistantPast : time;
+  }
   // In this order, what one part starts is sent by a later part in the same call.
   return std::min({forwarder_.Advance(), scores_.Advance(), queries_.Advance(), admin_.Advance(),
                    exports_.Advance(), versions_.Advance(), router_.Advance(), batches_.Advance(),

@@ -1,4 +1,5 @@
 #include "roles/server_compute.h"
+#include "base/drain_trace.h"
 
 #include <algorithm>
 #include <utility>
@@ -63,6 +64,11 @@ void ServerCompute::HandleMessage(NodeId sender, wire::Envelope& message) {
 
 void ServerCompute::HandleStageRequest(NodeId router, wire::StageRequest& request) {
   replica_.StartCommit(state::CommittedStateId(request.state()));
+  if (request.pass_class() == wire::LIVE_SCORING) {
+    trace_has_scored = true;
+    if (replica_.IsCatchingUpTo(request.state())) Trace("held");
+    else if (!replica_.FindCommitted(request.state())) Trace("decl");
+  }
   if (replica_.IsCatchingUpTo(request.state()) && held_requests_.size() < kMaxHeldRequestCount) {
     held_requests_.emplace_back(router, std::move(request));
     return;
@@ -79,6 +85,7 @@ void ServerCompute::HandleStageRequest(NodeId router, wire::StageRequest& reques
   if (!state || (is_training && !gradients)) {
     return stages_.HandleRequest(router, request, std::nullopt);
   }
+  storage_.ObservePass();
   if (is_training) {
     storage_.ObserveTrainingPass(state->version());
     slice_scheduler_.ObserveCommit(environment_.GetTime() - request.version_age_ms() * 1ms);
@@ -118,7 +125,7 @@ void ServerCompute::AccountWorkerTime(TimePoint now) {
 TimePoint ServerCompute::Advance(TimePoint start_time) {
   ReleaseHeldRequests();
   const TimePoint deadline =
-      std::min({router_.Advance(), attempts_.AwaitMembers(), stalls_.Advance()});
+      std::min({[&] { const TraceTimer timer{"+route"}; return router_.Advance(); }(), attempts_.AwaitMembers(), stalls_.Advance()});
   if (storage_.ComputeExportSlice(/*is_idle=*/false) || ComputeSlice() ||
       storage_.ComputeExportSlice(/*is_idle=*/true)) {
     compute_time_ += environment_.GetTime() - start_time;
@@ -139,11 +146,15 @@ bool ServerCompute::ComputeSlice() {
   overdue.has_step |= replica_.is_catching_up();
   const bool has_computed =
       slice_scheduler_.ComputeSlice(overdue, [this](wire::PassClass pass_class) {
-        return (pass_class == wire::TRAINING &&
-                (attempts_.ComputeSlice() || storage_.ComputeCatchUpSlice() ||
-                 storage_.ComputeRollbackSlice())) ||
-               stages_.ComputeSlice(pass_class);
+        if (pass_class == wire::TRAINING) {
+          if (const TraceTimer timer{"+prep"}; attempts_.ComputeSlice()) return true;
+          if (const TraceTimer timer{"+catch"}; storage_.ComputeCatchUpSlice()) return true;
+          if (storage_.ComputeRollbackSlice()) return true;
+        }
+        const TraceTimer timer{pass_class == wire::TRAINING ? "+train" : "+score"};
+        return stages_.ComputeSlice(pass_class);
       });
+  if (has_computed && overdue.has_step) Trace("overdue");
   if (has_computed) slice_scheduler_.ObserveSliceDuration(environment_.GetTime() - start_time);
   return has_computed;
 }

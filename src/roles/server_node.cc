@@ -1,4 +1,5 @@
 #include "roles/server_node.h"
+#include "base/drain_trace.h"
 
 #include <algorithm>
 #include <utility>
@@ -90,15 +91,16 @@ TimePoint ServerNode::Advance() {
   compute_.UpdateRoles();
   compute_.AccountWorkerTime(now);
   if (now >= next_cleanup_time_) {
+    const TraceTimer timer{"+clean"};
     next_cleanup_time_ = now + kCleanupInterval;
     compute_.DiscardExpiredTraces();
     storage_.DiscardExpiredStates();
   }
   const TimePoint detector_time = environment_.Advance();
-  const TimePoint scrub_time = storage_.AdvanceScrub();
+  const TimePoint scrub_time = [&] { const TraceTimer timer{"+scrub"}; return storage_.AdvanceScrub(); }();
   if (compute_.EnforceMemoryBudget()) channel_.RequestStatus();
-  if (now >= channel_.next_status_time()) SendStatus();
-  const TimePoint transfer_time = storage_.AdvanceTransfers();
+  if (now >= channel_.next_status_time()) { const TraceTimer timer{"+stat"}; SendStatus(); }
+  const TimePoint transfer_time = [&] { const TraceTimer timer{"+xfer"}; return storage_.AdvanceTransfers(); }();
   const TimePoint compute_time = compute_.Advance(now);
   return std::min(
       {detector_time, scrub_time, transfer_time, compute_time, channel_.next_status_time()});

@@ -15,7 +15,7 @@ ServerStorage::ServerStorage(runtime::Environment& environment, const model::Net
       replica_(replica),
       release_replica_(callbacks.release_replica),
       delta_log_(environment, checkpoints, replica),
-      state_source_(environment, replica, &delta_log_),
+      state_source_(environment, replica, &delta_log_, &chunk_pacer_),
       export_source_(environment, replica),
       checkpoint_store_(environment, checkpoints, callbacks.request_status),
       synchronizer_(
@@ -130,8 +130,7 @@ void ServerStorage::DiscardExpiredStates() {
 }
 
 TimePoint ServerStorage::AdvanceTransfers() {
-  state_source_.Advance();
-  return std::min({repairer_.Advance(), synchronizer_.Advance(), checkpoint_writer_.Advance(),
+  return std::min({state_source_.Advance(), repairer_.Advance(), synchronizer_.Advance(), checkpoint_writer_.Advance(),
                    delta_log_.Advance(/*is_suspended=*/checkpoint_store_.has_disk_error())});
 }
 

@@ -52,6 +52,7 @@ class ServerStorage {
   void HandleDesiredState(const wire::DesiredState& desired_state);
   // Removes `state`, whose commit was lost, from the disk and from memory.
   void DiscardLostState(const wire::StateId& state);
+  void ObservePass() { chunk_pacer_.ObservePass(environment_.GetTime()); }
   void ObserveTrainingPass(Version base_version) { scrubber_.ObserveTrainingPass(base_version); }
   void ObserveCommittedVersion(Version version) { synchronizer_.ObserveCommittedVersion(version); }
 
@@ -75,6 +76,7 @@ class ServerStorage {
   state::Replica& replica_;
   const std::function<void()> release_replica_;
   state::DeltaLog delta_log_;  // Its scan precedes that of checkpoint_store_.
+  state::ChunkPacer chunk_pacer_;
   state::StateSource state_source_;
   state::ExportSource export_source_;
   state::CheckpointStore checkpoint_store_;

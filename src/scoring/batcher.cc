@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "base/knob_trace.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -195,15 +196,20 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
   if (queue.waiting.empty()) return kDistantFuture;
   if (queue.waiting_size >= queue.GetFullBatchSize()) return kDistantPast;
   const Duration target = tuning_.scoring.score_latency_target;
-  const Duration interval = std::min(
+  const Duration interval = Knob("interval", 0) > 0 && !queue.context.admission.is_overloaded() ? std::chrono::round<Duration>(Knob("interval", 0) * 1ms) : std::min(
       std::chrono::round<Duration>(queue.context.median_pass_duration.value().value_or(0ms) *
-                                   tuning_.scoring.pass_interval_share),
+                                   Knob("share", tuning_.scoring.pass_interval_share)),
       std::max(target / 5, queue.context.admission.GetBaseLatency() - target));
   // An overload needs throughput, and larger passes take less CPU time for each row.
   const double factor = queue.context.admission.is_overloaded() ? 1 : interval_factor_;
   const auto get_cut_time = [&](Duration full_interval) {
     return queue.cut_time + std::chrono::round<Duration>(full_interval * factor);
   };
+  if (&queue == &live_) { if (!Knob("grid", 0)) g_cut_interval_ns = interval.count(); g_wanted_interval_ns = interval.count(); }
+  if (Knob("grid", 0) && &queue == &live_ && queue.batches.size() <= 3 && g_cut_interval_ns > 0) return queue.cut_time + Duration(g_cut_interval_ns);
+  if (const double mode = Knob("cut_stage", 0); mode > 0 && &queue == &live_ && queue.batches.size() <= 2 && !queue.batches.empty()) {
+    return get_cut_time(std::chrono::round<Duration>(interval * (g_newest_stage >= mode ? Knob("cut_min", 0.6) : Knob("cut_max", 1.25))));
+  }
   if (queue.batches.empty()) return get_cut_time(interval);
   if (!queue.context.median_pass_duration.value()) {
     // Until the first pass has shown how long one takes, the interval doubles.
@@ -212,7 +218,7 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
                       tuning_.scoring.min_pass_interval, tuning_.pause_timeout);
   }
   // Passes that pile up would only make each other slower.
-  const int64_t excess_count = std::ssize(queue.batches) - kUsualBatchCount;
+  const int64_t excess_count = std::ssize(queue.batches) - static_cast<int64_t>(Knob("usual", kUsualBatchCount));
   const Duration full_interval =
       std::max(interval, tuning_.scoring.min_pass_interval) * std::max<int64_t>(1, excess_count);
   if (excess_count <= 0 || &queue != &live_) return get_cut_time(full_interval);
@@ -225,7 +231,13 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
 }
 
 void Batcher::CutMicroBatches(ClassQueue& queue, TimePoint now) {
-  queue.cut_time = now;
+  if (const TimePoint planned = queue.cut_time + Duration(g_cut_interval_ns); &queue == &live_ && Knob("grid", 0) && queue.cut_time != kDistantPast && now >= planned && now - planned < Duration(g_cut_interval_ns / 2)) {
+    queue.cut_time = planned;
+  } else {
+    queue.cut_time = now;
+  }
+  if (&queue == &live_) g_cut_interval_ns += (g_wanted_interval_ns - g_cut_interval_ns) / 16;
+  if (&queue == &live_) g_newest_stage = 0;
   const replication::ReadId read_id = versions_.StartRead();
   const double full_size = queue.GetFullBatchSize();
   const double mean_size = queue.waiting_size / std::ceil(queue.waiting_size / full_size);

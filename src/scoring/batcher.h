@@ -1,4 +1,5 @@
 #pragma once
+#include "base/knob_trace.h"
 
 #include <absl/container/flat_hash_map.h>
 
@@ -33,6 +34,7 @@ class Batcher {
   bool IsBulk(const runtime::ScoreRequest& request) const;
   // The median of live passes. Absent before the first.
   std::optional<Duration> GetPassDuration() const {
+    if (Knob("q", 0) && live_.context.median_pass_duration.value()) return live_.context.mean_pass_duration;
     return live_.context.median_pass_duration.value();
   }
   bool is_overloaded() const { return live_.context.admission.is_overloaded(); }

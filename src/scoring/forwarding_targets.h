@@ -25,6 +25,8 @@ class ForwardingTargets {
   void Update(std::optional<Duration> own_duration, bool has_one_core, uint32_t gateway_count);
   // Requires is_forwarding(). Returns one peer, or two that both get the requests.
   std::vector<NodeId> TakeNextPeers();
+  const std::vector<NodeId>& targets() const { return targets_; }
+  Duration GetDuration(NodeId peer) const { return pass_durations_.at(peer); }
 
  private:
   // `latency_share` is a share of the latency target.

@@ -1,10 +1,12 @@
 #include "scoring/micro_batch.h"
+#include "base/drain_trace.h"
 
 #include <algorithm>
 #include <limits>
 
 #include "dataflow/work_limit.h"
 #include "runtime/identifiers.h"
+#include "base/knob_trace.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -166,6 +168,21 @@ void MicroBatch::AdvanceJob(TimePoint now) {
 void MicroBatch::AnswerRequests(TimePoint now) {
   const runtime::CurrentVersion current = GetReplyVersion();
   std::span remaining_rows(job_->results());
+  TRACE(1, "B %ld %zu %ld %ld %ld %d %d %ld %ld %ld %ld %ld\n", TraceNow(), requests_.size(), (now - stage_times_.cut_time) / 1us, (stage_times_.read_end_time - stage_times_.cut_time) / 1us, (stage_times_.pass_start_time - stage_times_.cut_time) / 1us, (int)is_repeated_, (int)g_is_forwarding, stage_times_.hops.first_reply / 1us, stage_times_.hops.median_reply / 1us, stage_times_.hops.last_reply / 1us, stage_times_.hops.hedged_reply / 1us, (long)job_->record().state().version());
+  if (job_->status().ok()) {
+    runtime::ScoreStageTimes times = stage_times_;
+    times.arrival_time = requests_.front().arrival_time;
+    const runtime::ScoreParts parts = runtime::SplitScoreLatency(times);
+    static constexpr const char* kNames[] = {"p.batch", "p.wait", "p.first", "p.median", "p.last", "p.hedged", "p.merge", "p.peer", "p.read"};
+    for (size_t index = 0; index < parts.size(); ++index) if (index != 7) Trace(kNames[index], parts[index]);
+    static constexpr const char* kReplyNames[3][4] = {{"h0.send", "h0.q", "h0.comp", "h0.net"}, {"h1.send", "h1.q", "h1.comp", "h1.net"}, {"h2.send", "h2.q", "h2.comp", "h2.net"}};
+    for (size_t stage = 0; stage < 3; ++stage) {
+      for (size_t index = 0; index < 4; ++index) Trace(kReplyNames[stage][index], times.hops.replies[stage].back()[index] / 1e3);
+    }
+    Trace("read", times.read_end_time - times.cut_time);
+    Trace("age", now - current.committed_after);
+    if (is_repeated_) Trace("repeated");
+  }
   for (PendingScore& request : requests_) {
     const auto rows = remaining_rows.first(request.content.row_count);
     remaining_rows = remaining_rows.subspan(rows.size());

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <memory>
 #include <ranges>
+#include <google/protobuf/unknown_field_set.h>
 
 #include "base/random.h"
 #include "model/rows.h"
 #include "runtime/cluster_version.h"
+#include "base/knob_trace.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -52,7 +54,7 @@ std::optional<Duration> ScoreForwarder::EstimatePassDuration() const {
 }
 
 void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {
-  if (EstimatePassDuration() < tuning_.scoring.GetMinForwardingPassDuration()) return;
+  if (EstimatePassDuration() < Knob("fwd_min", 15) * 1ms) return;
   const runtime::Topology& topology = environment_.topology();
   next_query_time_ = now + tuning_.GetStatusInterval(topology);
   std::vector<NodeId> peers;
@@ -66,7 +68,7 @@ void ScoreForwarder::QueryPeersIfSlow(TimePoint now) {
 void ScoreForwarder::MeasurePass(runtime::ScoreRequest request, TimePoint now) {
   // On one core, a pass delays the forwarded requests.
   next_measurement_time_ = now + (has_one_core_ ? tuning_.GetStatusInterval(environment_.topology())
-                                                : tuning_.GetPollInterval());
+                                                : std::chrono::round<Duration>(Knob("measure_ms", 100) * 1ms));
   batcher_.Score(std::move(request), [](const StatusOr<runtime::ScoreReply>&) {});
 }
 
@@ -104,12 +106,14 @@ void ScoreForwarder::HandleRequests(NodeId peer, wire::ForwardedRequests& messag
     wire::Envelope message;
     int missing_count = 0;
     uint64_t seen_version = 0;
+    TimePoint arrival_time;
     bool has_failure = false;  // A row over the work limit fails on any gateway, so it is none.
   };
   const auto replies = std::make_shared<Replies>(
       Replies{.missing_count = message.requests_size(),
               .seen_version = message.has_seen_version() ? message.seen_version() : UINT64_MAX});
   replies->message.mutable_forwarded_replies()->set_call_id(message.call_id());
+  replies->arrival_time = environment_.GetTime();
   if (message.requests().empty()) return HandleQuery(peer, replies->message);
   for (wire::ForwardedRequests::Request& request : *message.mutable_requests()) {
     auto on_reply = [this, peer, replies,
@@ -124,6 +128,11 @@ void ScoreForwarder::HandleRequests(NodeId peer, wire::ForwardedRequests& messag
       if (--replies->missing_count != 0) return;
       wire::ForwardedReplies& output = *replies->message.mutable_forwarded_replies();
       *output.mutable_seen_record_id() = versions_.seen_record_id();
+      auto* fields = output.GetReflection()->MutableUnknownFields(&output);
+      fields->AddVarint(20, (batcher_.last_cut_time() - replies->arrival_time).count());
+      fields->AddVarint(21, g_cut_interval_ns);
+      fields->AddVarint(22, reply.ok() ? (reply->stage_times.cut_time - replies->arrival_time).count() : 0);
+      fields->AddVarint(23, (environment_.GetTime() - replies->arrival_time).count());
       if (const wire::Record* record = versions_.seen_record();
           record != nullptr && record->version() > replies->seen_version) {
         *output.mutable_seen_record() = *record;
@@ -163,6 +172,18 @@ void ScoreForwarder::HandleReplies(NodeId peer, const wire::ForwardedReplies& me
   NEUROCUT_CHECK(message.replies_size() == std::ssize(call.requests));
   targets_.ObservePeer(peer, Duration(message.pass_duration_ns()));
   const TimePoint now = environment_.GetTime();
+  if (const auto& fields = message.GetReflection()->GetUnknownFields(message); fields.field_count() == 4) {
+    Schedule& schedule = schedules_[peer];
+    // The transit of this call is replaced with the usual one.
+    const Duration transit = now - call.send_time - Duration(fields.field(3).varint());
+    schedule.transit = schedule.transit == 0ns ? transit : schedule.transit + (std::min(transit, 2 * schedule.transit) - schedule.transit) / 8;
+    const Duration excess = std::max(transit - schedule.transit, 0ns);
+    schedule.send_deadline = call.send_time + Duration(fields.field(0).varint()) + excess / 2;
+    schedule.interval = Duration(fields.field(1).varint());
+    Duration wait{};
+    for (const PendingScore& request : call.requests) wait += call.send_time - request.arrival_time;
+    TRACE(1, "F %ld %u %zu %ld %ld %ld %ld\n", TraceNow(), (unsigned)peer.value(), call.requests.size(), wait / 1us / std::max<long>(1, call.requests.size()), transit / 1us, (long)fields.field(2).varint() / 1000, (long)fields.field(3).varint() / 1000);
+  }
   const bool has_new_record =
       message.seen_record().version() > versions_.seen_record_id().version();
   if (message.has_seen_record()) versions_.HandleCommitNotice(message.seen_record());
@@ -220,9 +241,30 @@ TimePoint ScoreForwarder::Advance() {
   if (!targets_.is_forwarding()) {
     for (PendingScore& request : std::exchange(waiting_, {})) ScoreLocally(request);
   } else if (!waiting_.empty() && now >= next_send_time_) {
-    next_send_time_ = now + tuning_.scoring.min_pass_interval;
-    SendCall(targets_.TakeNextPeers(), std::exchange(waiting_, {}));
+    next_send_time_ = now + std::chrono::round<Duration>(Knob("fwd_interval", 2) * 1ms);
+    std::vector<NodeId> peers = targets_.TakeNextPeers();
+    if (Knob("next_cut", 0)) {
+      const Duration margin = std::chrono::round<Duration>(Knob("margin", 0.7) * 1ms);
+      std::vector<std::pair<Duration, NodeId>> costs;
+      for (const NodeId peer : targets_.targets()) {
+        const Schedule& schedule = schedules_[peer];
+        Duration wait{};  // An old schedule is renewed.
+        if (schedule.interval > 0ns && now < schedule.send_deadline + 6 * schedule.interval) {
+          wait = ((schedule.send_deadline - margin - now) % schedule.interval + schedule.interval) % schedule.interval;
+        } else if (now < schedule.use_time + 20ms) {
+          wait = 4ms;
+        }
+        if (Knob("next_cut", 0) == 2) wait = Duration(environment_.DrawRandomBits() % 6'000'000);
+        costs.emplace_back(wait + std::chrono::round<Duration>(Knob("duration_weight", 1) * (targets_.GetDuration(peer) + schedule.transit)), peer);
+      }
+      std::ranges::sort(costs);
+      peers = {costs[0].second};
+      if (costs.size() > 1 && targets_.GetDuration(costs[1].second) < Knob("dup", 0.2) * 50ms) peers.push_back(costs[1].second);
+      for (const NodeId peer : peers) schedules_[peer].use_time = now;
+    }
+    SendCall(std::move(peers), std::exchange(waiting_, {}));
   }
+  g_is_forwarding = targets_.is_forwarding();
   return std::min(get_expiry_time(), waiting_.empty() ? kDistantFuture : next_send_time_);
 }
 

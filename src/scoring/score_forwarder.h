@@ -62,6 +62,8 @@ class ScoreForwarder {
   bool has_one_core_ = false;
   ForwardingTargets targets_{tuning_.scoring};
   std::vector<PendingScore> waiting_;
+  struct Schedule { TimePoint send_deadline; Duration interval{}; Duration transit{}; TimePoint use_time; };
+  std::map<NodeId, Schedule> schedules_;
   // Replies that came with a new record. The commit token covers that only after this event.
   std::vector<runtime::Callback> deferred_replies_;
   std::map<uint64_t, Call> calls_;  // By id, which is also the order of their send times.

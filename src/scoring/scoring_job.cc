@@ -73,6 +73,9 @@ void ScoringJob::FinishPass(const RunningPass& running) {
     std::ranges::copy(result.rows, results_.begin() + rows.begin);
     context_.median_pass_duration.AddSample(context_.environment.GetTime() -
                                             running.pass->start_time());
+    Duration& mean = context_.mean_pass_duration;
+    const Duration sample = context_.environment.GetTime() - running.pass->start_time();
+    mean = mean == 0ns ? sample : mean + (std::min(sample, 3 * mean) - mean) / 24;
     return;
   }
   NEUROCUT_CHECK(rows.count > 1);

@@ -18,6 +18,7 @@ struct ScoringContext {
   const wire::PassClass pass_class;
   dataflow::WorkEstimator estimator{environment.tuning()};
   dataflow::QuantileTracker median_pass_duration{0.5};
+  Duration mean_pass_duration{};
   // Of the passes in flight. A row that is larger than a full pass counts as a full pass.
   uint64_t running_size = 0;
 };

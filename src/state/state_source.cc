@@ -1,4 +1,5 @@
 #include "state/state_source.h"
+#include "base/drain_trace.h"
 
 #include "engine/memory_repair.h"
 #include "state/step_messages.h"
@@ -11,6 +12,8 @@ constexpr Duration kDigestTimePerConnection = 100ns;
 // A reply has several steps, so that a reader catches up although its round trip exceeds a step.
 constexpr size_t kMaxReplyBytes = 4 << 20;
 constexpr int kMaxLaterStepCount = 255;
+// The last of these is answered well within transfer_reply_timeout. Further ones are not paced.
+constexpr size_t kMaxQueuedRequestCount = 64;
 
 }  // namespace
 
@@ -55,6 +58,28 @@ void StateSource::HandleDeltaRequest(NodeId reader, const wire::DeltaRequest& re
 
 void StateSource::HandleStateTransferRequest(NodeId reader,
                                              const wire::StateTransferRequest& request) {
+  const bool has_other_readers = leases_.size() > leases_.count(reader);
+  if (pacer_ == nullptr || request.has_lines() || !has_other_readers || Knob("drain_pace", 0) == 0 ||
+      chunk_requests_.size() == kMaxQueuedRequestCount) {
+    return AnswerStateTransferRequest(reader, request);
+  }
+  chunk_requests_.emplace_back(reader, request);
+}
+
+TimePoint StateSource::SendChunkIfDue() {
+  if (chunk_requests_.empty()) return kDistantFuture;
+  if (const TimePoint now = environment_.GetTime(); now >= pacer_->next_chunk_time()) {
+    AnswerStateTransferRequest(chunk_requests_.front().first, chunk_requests_.front().second);
+    chunk_requests_.pop_front();
+    environment_.FlushMessages();
+    pacer_->RecordChunk(now, environment_.GetTime());
+  }
+  return chunk_requests_.empty() ? kDistantFuture : pacer_->next_chunk_time();
+}
+
+void StateSource::AnswerStateTransferRequest(NodeId reader,
+                                             const wire::StateTransferRequest& request) {
+  Trace("chunk");
   wire::Envelope message;
   wire::StateTransferReply& reply = *message.mutable_state_transfer_reply();
   reply.set_transfer_id(request.transfer_id());
@@ -103,7 +128,12 @@ size_t StateSource::FillStep(const ReplicaState& base, const ReplicaState& next,
   return byte_count;
 }
 
-void StateSource::Advance() {
+TimePoint StateSource::Advance() {
+  SendDeltas();
+  return SendChunkIfDue();
+}
+
+void StateSource::SendDeltas() {
   if (leases_.empty()) return;
   const TimePoint now = environment_.GetTime();
   std::erase_if(leases_, [now](const auto& entry) { return entry.second.expiry_time < now; });
@@ -119,6 +149,7 @@ void StateSource::Advance() {
       const StateHandle base = std::exchange(next, replica_.FindSuccessor(next->id));
       byte_count += FillStep(*base, *next, *reply.add_later_steps());
     }
+    Trace("delta.kB", byte_count / 1e3);
     environment_.Send(reader, message);
     lease.awaits_delta = false;
   }

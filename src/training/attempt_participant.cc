@@ -5,6 +5,8 @@
 #include "runtime/training_rates.h"
 #include "training/commit_quorum.h"
 
+#include "base/step_knobs.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -169,6 +171,7 @@ void AttemptParticipant::HandlePrepare(const wire::Envelope& message) {
       prepare.retained_tasks_size() != prepare.backward_counts_size()) {
     return;
   }
+  g_step_key = prepare.base().version();
   retained_.ObservePasses(prepare.first_attempt());
   Attempt* attempt = EnterAttempt(prepare.attempt());
   if (attempt == nullptr || attempt->phase != Phase::kRunningPasses) return;

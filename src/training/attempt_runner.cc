@@ -1,11 +1,14 @@
 #include "training/attempt_runner.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "training/commit_quorum.h"
 #include "training/large_cluster.h"
 #include "training/router_selection.h"
+
+#include "base/step_knobs.h"
 
 namespace neurocut::training {
 namespace {
@@ -48,6 +51,27 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
     plan.lagging_servers.Insert(server);
     if (!is_large_batch) trainers.Erase(server);
   }
+  if (const double share = StepKnob("steps_drop_share", 0); share != 0 && !is_large_batch) {
+    // Leaves out the slowest trainers of each group, but never three neighbours.
+    const runtime::Topology& topology = parts_.environment.topology();
+    for (uint32_t partition = 0; partition < topology.partition_count; ++partition) {
+      std::vector<NodeId> members = topology.ListGroupMembers(PartitionId(partition));
+      std::erase_if(members, [&](NodeId server) { return !parts_.roles.IsTrainer(server); });
+      const int count = members.size();
+      std::vector<int> order(count);
+      std::iota(order.begin(), order.end(), 0);
+      std::ranges::stable_sort(order, {}, [&](int index) { return -weights_.GetCost(members[index]); });
+      const auto is_out = [&](int index) { return index >= 0 && index < count && !trainers.Contains(members[index]); };
+      int out_count = std::ranges::count_if(order, is_out);
+      for (const int index : order) {
+        if (out_count + 1 > share * count + 0.01 || out_count + 2 >= count) break;
+        if (is_out(index) || (is_out(index - 1) && (is_out(index - 2) || is_out(index + 1))) ||
+            (is_out(index + 1) && is_out(index + 2))) continue;
+        trainers.Erase(members[index]);
+        ++out_count;
+      }
+    }
+  }
   const runtime::StepTuning& tuning = parts_.environment.tuning().steps;
   plan.retains_executions =
       !std::exchange(merges_next_gradients_, false) && !plan.awaits_every_replica &&
@@ -70,7 +94,7 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
   });
   if (is_large_cluster) {
     plan.routers = SelectRouters(parts_.environment.topology(), parts_.environment.tuning(),
-                                 weights_, std::move(plan.routers), SumSizes(plan.batches));
+                                 weights_, std::move(plan.routers), SumSizes(plan.batches), parts_.roles);
   }
   if (plan.routers.empty()) plan.routers = plan.view.ListServers();
   for (const NodeId router : plan.routers) {

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "base/step_knobs.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -255,6 +257,38 @@ void AttemptTracer::TraceCompletions(Duration prepare_delay, Duration commit_del
     times[{Sums::PREPARATION, 0}].push_back(prepare_delay + report.round_trip);
   }
   times[{Sums::COMMIT, 0}] = {commit_delay};
+  const auto describe = [](std::string_view name, std::vector<Duration> list) {
+    std::ranges::sort(list);
+    g_step_line += fmt::format(" {}={}/{}/{}/{}", name, list.front() / 1ms, list[(list.size() - 1) / 2] / 1ms,
+                               list[(list.size() - 1) * 9 / 10] / 1ms, list.back() / 1ms);
+  };
+  g_step_line += fmt::format(" passes={} prepare_at={}", pass_reports_.size(), prepare_delay / 1ms);
+  for (const auto& [key, list] : times) describe(fmt::format("{}{}", Sums::Event_Name(key.first), key.second), list);
+  // By the last layer of the partition, and from the start of the preparation.
+  const runtime::Topology& topology = environment_.topology();
+  std::vector<size_t> layers(topology.partition_count);
+  for (size_t layer = 0; layer < topology.assignment.layer_partitions.size(); ++layer) {
+    for (const PartitionId partition : topology.assignment.layer_partitions[layer]) layers[partition.value()] = layer;
+  }
+  std::map<std::string, std::vector<Duration>> lists;
+  for (const auto& [server, trace] : member_traces_) {
+    const size_t layer = layers[topology.GetPartition(server).value()];
+    if (const Wait* wait = FindWait(server, Wait::GRADIENTS)) lists[fmt::format("grad{}", layer)].push_back(ToDuration(wait->end_us()));
+    if (const Wait* wait = FindWait(server, Wait::DELTA)) {
+      lists[fmt::format("delta{}", layer)].push_back(ToDuration(wait->end_us()));
+      if (FindWait(server, Wait::PREPARED) == nullptr) lists[fmt::format("apply{}", layer)].push_back(ToDuration(trace.duration_us()) - ToDuration(wait->end_us()));
+    }
+  }
+  for (const Report& report : group_reports_) {
+    lists[fmt::format("group{}", layers[topology.GetPartition(report.sender).value()])].push_back(report.round_trip);
+    lists["leader_transit"].push_back(report.round_trip - ToDuration(report.trace.duration_us()));
+  }
+  for (const Report& report : pass_reports_) lists["router_transit"].push_back(report.round_trip - ToDuration(report.trace.duration_us()));
+  for (const auto& [name, list] : lists) describe(name, list);
+  g_step_line += " waits=";
+  for (const Wait& wait : trace_.waits()) {
+    if (wait.delay_us() >= 5000) g_step_line += fmt::format("{}:{}:{},", Wait::Kind_Name(wait.kind()), wait.node(), wait.delay_us() / 1000);
+  }
   for (auto& [key, key_times] : times) delays_.completions().AddTimes(key, std::move(key_times));
 }
 

@@ -1,4 +1,5 @@
 #include "training/batch_forwarder.h"
+#include "base/drain_trace.h"
 
 #include <algorithm>
 #include <array>
@@ -111,7 +112,9 @@ void BatchForwarder::LimitProducer(const std::string& producer_id) {
 
 void BatchForwarder::Train(runtime::TrainRequest request,
                            runtime::ReplyHandler<runtime::TrainReply> on_reply) {
+  Trace("B.in");
   if (Status status = CheckCapacity(request.producer_id); !status.ok()) {
+    Trace("B.full");
     return on_reply(std::move(status));
   }
   const size_t byte_count = request.CountBytes();
@@ -359,6 +362,7 @@ void BatchForwarder::HandleOutcome(const wire::Outcome& outcome,
 void BatchForwarder::Answer(RequestMap::iterator request, StatusOr<runtime::TrainReply> reply) {
   ScheduleSubmission(request->second, kDistantFuture);
   writing_request_ids_.erase(request->first);
+  Trace(reply.ok() ? "B.ok" : "B.err");
   auto node = requests_.extract(request);
   // Any other batch of that segment is then written again.
   if (node.mapped().phase == Phase::kWriting) {

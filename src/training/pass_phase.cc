@@ -7,6 +7,8 @@
 #include "runtime/guards.h"
 #include "runtime/record_parameters.h"
 
+#include "base/step_knobs.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -253,6 +255,9 @@ std::optional<AttemptFailure> PassPhase::HandleOutcome(NodeId router,
     case wire::PassReport::COMPLETED:
       if (!IsWellFormed(pass.slices, report)) {
         return AttemptFailure{kComputation, {router}, "a pass report does not match its pass"};
+      }
+      if (long a = 0, b = 0, c = 0; std::sscanf(report.error().c_str(), "%ld %ld %ld", &a, &b, &c) == 3) {
+        g_step_sums[0] += a, g_step_sums[1] += b, g_step_sums[2] += c;
       }
       execution.report = report;
       for (const uint32_t server : report.gradient_servers()) {

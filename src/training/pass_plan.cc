@@ -6,6 +6,8 @@
 
 #include "base/status.h"
 
+#include "base/step_knobs.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -26,6 +28,10 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
 
 size_t ChoosePassCount(const runtime::Tuning& tuning, uint64_t total_size, size_t router_count,
                        uint32_t partition_count, bool has_backlog) {
+  if (StepKnob("steps_routers", 0) != 0 && total_size >= 64 * router_count &&
+      total_size <= router_count * tuning.steps.max_training_pass_size) {
+    return router_count;
+  }
   const uint64_t min_count = DivideRoundingUp(total_size, tuning.steps.max_training_pass_size);
   const uint64_t usual_size_count = DivideRoundingUp(total_size, tuning.steps.training_pass_size);
   const uint64_t min_size_count =
@@ -62,6 +68,14 @@ std::vector<PassPlan> PlanPasses(std::span<const BatchSlice> slices, size_t pass
   for (const BatchSlice& slice : slices) total_size += slice.size;
   std::vector<PassPlan> passes(pass_count);
   uint64_t offset = 0;
+  // Pass sizes fall linearly from 1 + taper to 1 - taper times the mean.
+  const double taper = pass_count >= 16 ? StepKnob("steps_taper", 0) : 0;
+  const auto find_pass = [&](uint64_t twice_middle) -> size_t {
+    if (taper == 0) return twice_middle * pass_count / (2 * total_size);
+    const double x = twice_middle / (2.0 * total_size);
+    const double u = (1 + taper - std::sqrt((1 + taper) * (1 + taper) - 4 * taper * x)) / (2 * taper);
+    return std::min<size_t>(u * pass_count, pass_count - 1);
+  };
   for (const BatchSlice& slice : slices) {
     NEUROCUT_CHECK(slice.row_count != 0 && slice.size >= slice.row_count);
     const uint64_t part_count = std::clamp<uint64_t>(
@@ -72,7 +86,7 @@ std::vector<PassPlan> PlanPasses(std::span<const BatchSlice> slices, size_t pass
       const uint64_t size =
           slice.size * end / slice.row_count - slice.size * begin / slice.row_count;
       // A part goes to the pass that its middle falls in.
-      passes[(2 * offset + size) * pass_count / (2 * total_size)].push_back(
+      passes[find_pass(2 * offset + size)].push_back(
           {slice.batch_index, slice.row_begin + begin, end - begin, size});
       offset += size;
     }

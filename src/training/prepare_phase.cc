@@ -5,6 +5,8 @@
 
 #include "training/commit_quorum.h"
 
+#include "base/step_knobs.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -18,6 +20,7 @@ uint32_t CountOwners(const google::protobuf::RepeatedField<uint32_t>& backward_c
 
 // Each further owner costs a message to every member, which only a large delta repays.
 uint32_t GetMaxOwnerCount(const runtime::Environment& environment, const AttemptPlan& plan) {
+  if (const uint32_t count = StepKnob("steps_owners", 0); count != 0) return count;
   constexpr uint64_t kSmallStepOwnerCount = 10;
   constexpr uint64_t kMinShardSize = 100;  // In standard rows for each partition: about 75 kB.
   const uint64_t count =
@@ -92,7 +95,7 @@ bool PreparePhase::AreSufficientlyPrepared(std::span<const NodeId> members) cons
   // A contributor's preparation compares the cells that its passes have read with the owners'.
   const auto is_missing = [this](NodeId member) {
     return !prepared_servers_.Contains(member) &&
-           (plan_.awaits_every_replica || IsContributor(member));
+           (plan_.awaits_every_replica || (IsContributor(member) && StepKnob("steps_await_contributors", 1) != 0));
   };
   return std::ranges::none_of(members, is_missing) &&
          HasCommitQuorum(topology_, members, prepared_servers_, plan_.scorers);

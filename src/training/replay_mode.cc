@@ -1,4 +1,5 @@
 #include "training/replay_mode.h"
+#include "base/drain_trace.h"
 
 #include "runtime/guards.h"
 
@@ -32,6 +33,8 @@ TimePoint ReplayMode::FinishStep(const Recovery::ReplayStep& step) {
     parts_.environment.Halt(is_accepted.status());
     return kDistantFuture;
   }
+  Trace("replay.ms", parts_.attempts.attempt().duration());
+  Trace("replay.rows", static_cast<double>(SumSizes(step.batches)));
   parts_.attempts.DiscardAttempt();
   if (*is_accepted) {
     parts_.attempts.ObserveReplayedStep();

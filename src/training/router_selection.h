@@ -16,6 +16,6 @@ namespace neurocut::training {
 // pass.
 std::vector<NodeId> SelectRouters(const runtime::Topology& topology, const runtime::Tuning& tuning,
                                   const dataflow::ReplicaWeights& weights,
-                                  std::vector<NodeId> candidates, uint64_t step_size);
+                                  std::vector<NodeId> candidates, uint64_t step_size, const dataflow::RoleAssignment& roles);
 
 }  // namespace neurocut::training

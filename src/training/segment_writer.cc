@@ -1,4 +1,5 @@
 #include "training/segment_writer.h"
+#include "base/drain_trace.h"
 
 #include <algorithm>
 #include <ranges>
@@ -17,6 +18,7 @@ wire::SegmentId SegmentWriter::WriteSegment(wire::Segment segment) {
   write.start_time = environment_.GetTime();
   write.resend_time = write.start_time + environment_.tuning().link_timeout;
   environment_.Multicast(write.lacking_controllers, write.message);
+  Trace("+seg.kB", write.message.ByteSizeLong() / 1e3);
   wire::SegmentId id;
   runtime::SetSegmentKey(id, key);
   return id;
@@ -29,6 +31,7 @@ bool SegmentWriter::HandleStored(NodeId controller, const wire::SegmentId& id) {
   std::vector<NodeId>& lacking_controllers = found->second.lacking_controllers;
   std::erase(lacking_controllers, controller);
   if (topology.controller_count - lacking_controllers.size() < topology.majority()) return false;
+  Trace("seg.ack", environment_.GetTime() - found->second.start_time);
   writes_.erase(found);
   return true;
 }
@@ -39,6 +42,7 @@ TimePoint SegmentWriter::Advance() {
   for (Write& write : std::views::values(writes_)) {
     if (now >= write.resend_time) {
       write.resend_time = now + (now - write.start_time);
+      Trace("seg.resend");
       environment_.Multicast(write.lacking_controllers, write.message);
     }
     next_time = std::min(next_time, write.resend_time);

@@ -1,9 +1,12 @@
 #include "training/step_mode.h"
+#include "base/drain_trace.h"
 
 #include <algorithm>
 
 #include "replication/open_segments.h"
 #include "runtime/guards.h"
+
+#include "base/step_knobs.h"
 
 namespace neurocut::training {
 namespace {
@@ -57,6 +60,7 @@ TimePoint StepMode::StartStepIfDue() {
   Committer& committer = parts_.committer;
   OpenStep& step = parts_.step;
   const TimePoint now = parts_.environment.GetTime();
+  g_step_key = committer.head().state().version();
   const bool is_control_interval =
       !parts_.failure_classifier.DecideBatchStart(parts_.replicas.view());
   // With the scaled timeouts, one lost message of the next attempt would stop commits.
@@ -69,7 +73,11 @@ TimePoint StepMode::StartStepIfDue() {
       has_work ? step.start_time() + parts_.sizer.GetStepInterval()
                : committer.last_commit_time() + parts_.environment.tuning().GetPollInterval();
   if (now < start_time) return start_time;
-  if (starts_batches) step.TakeBatches(parts_.sizer.GetNextStepSize());
+  const auto fixed_size = static_cast<uint64_t>(StepKnob("steps_size", 0));
+  const uint64_t size_limit = fixed_size != 0 ? fixed_size : parts_.sizer.GetNextStepSize();
+  if (starts_batches) step.TakeBatches(std::min<uint64_t>(size_limit, Knob("drain_max_rows", 1e9)));
+  g_step_line = fmt::format("STEP t={} limit={} backlog={}{}", parts_.environment.GetUnixTimeMs(), size_limit,
+                            int{parts_.batches.has_waiting_batches()}, DescribeStepKnobs());
   if (step.empty() && !committer.MayCommit()) return kDistantFuture;
   is_repeated_step_ = step.start_time() == kDistantPast;
   step.set_start_time(now);
@@ -175,6 +183,8 @@ void StepMode::CommitStep() {
     if (batch.max_step_rows != 0) limited_size += batch.size;
   }
   parts_.estimator.ObserveWork(byte_count, attempt.cut().work);
+  Trace("step.ms", attempt.duration());
+  Trace("step.rows", static_cast<double>(SumSizes(batches)));
   parts_.sizer.ObserveAttempt(SumSizes(batches), attempt.duration(), limited_size);
   parts_.failure_classifier.ObservePreparedStep();
   parts_.attempts.ObservePreparedStep();
@@ -185,7 +195,31 @@ void StepMode::FinishAttempt() {
   parts_.committer.PublishState();
   parts_.reporter.ObserveStep(parts_.attempts.attempt().result().summary,
                               parts_.committer.last_commit_time() - parts_.step.start_time());
+  const AttemptDriver& attempt = parts_.attempts.attempt();
+  const runtime::Topology& topology = parts_.environment.topology();
+  g_step_line += fmt::format(" rows={} size={} ms={:.1f} routers={} recut={} lagging={} pings={} requests={} unassigned={}",
+      attempt.result().summary.totals.row_count, SumSizes(parts_.step.batches()),
+      1e3 * ToSeconds(parts_.committer.last_commit_time() - parts_.step.start_time()),
+      attempt.plan().routers.size(), int{attempt.plan().id != attempt.plan().first_id},
+      attempt.plan().lagging_servers.ListServers().size(), g_step_sums[0], g_step_sums[1], g_step_sums[2]);
+  g_step_sums[0] = g_step_sums[1] = g_step_sums[2] = 0;
+  // For each server: partition:weight:backward requests:mean forward latency in ms.
+  std::string servers = fmt::format("STEPSERVERS t={}", parts_.environment.GetUnixTimeMs());
+  int contributor_count = 0;
+  for (const NodeId server : topology.servers()) {
+    const auto latency = attempt.cut().forward_latencies.find(server);
+    contributor_count += attempt.cut().backward_counts[server.value()] != 0;
+    servers += fmt::format(" {}:{}:{}:{}", topology.GetPartition(server).value(),
+        int{static_cast<uint8_t>(attempt.plan().server_weights[server.value()])},
+        attempt.cut().backward_counts[server.value()],
+        latency == attempt.cut().forward_latencies.end() ? 0 : latency->second.duration / latency->second.request_count / 1ms);
+  }
+  g_step_line += fmt::format(" contributors={}", contributor_count);
   parts_.attempts.DiscardAttempt();
+  if (std::getenv("NEUROCUT_KNOBS") != nullptr) {
+    parts_.environment.Log(runtime::Severity::kInfo, g_step_line);
+    parts_.environment.Log(runtime::Severity::kInfo, servers);
+  }
   parts_.step.AnswerBatches();
 }
 

@@ -5,6 +5,8 @@
 
 #include "model/rows.h"
 
+#include "base/step_knobs.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -26,6 +28,7 @@ constexpr Duration kAllowedDurationPerServer = 3ms;
 // acknowledged in time after two steps of 1.5 targets.
 Duration GetMinAllowedDuration(const runtime::Environment& environment) {
   const Duration target = environment.tuning().steps.target_step_duration;
+  if (const int ms = StepKnob("steps_allowed_ms", 0); ms != 0) return ms * 1ms;
   return std::clamp(environment.topology().server_count() * kAllowedDurationPerServer, target,
                     target * 3 / 2);
 }
@@ -38,6 +41,7 @@ StepSizer::StepSizer(const runtime::Environment& environment)
 
 // The last batch of the backlog waits for the running step, and then for the backlog's steps.
 uint64_t StepSizer::GetMaxWaitingSize() const {
+  if (StepKnob("steps_size", 0) != 0) return 350'000;
   const double target_seconds = ToSeconds(environment_.tuning().steps.target_step_duration);
   const double step_count = kAcknowledgementStepCount * target_seconds /
                             std::max(target_seconds, ToSeconds(typical_duration_));
@@ -45,12 +49,14 @@ uint64_t StepSizer::GetMaxWaitingSize() const {
 }
 
 Duration StepSizer::GetStepInterval() const {
+  if (const int ms = StepKnob("steps_interval_ms", 0); ms != 0) return ms * 1ms;
   return std::clamp(std::max(environment_.topology().server_count() * kIntervalPerServer,
                              static_cast<int64_t>(last_unlimited_size_) * kIntervalPerRow),
                     kMinStepInterval, kMaxStepInterval);
 }
 
 Duration StepSizer::GetAttemptTimeout() const {
+  if (StepKnob("steps_size", 0) != 0) return 4s;
   return std::max(environment_.tuning().steps.target_step_duration, typical_duration_) * 5 / 2;
 }
 

@@ -11,6 +11,8 @@
 #include "runtime/identifiers.h"
 #include "runtime/record_parameters.h"
 
+#include "base/step_knobs.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -87,6 +89,8 @@ void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& re
   const TimePoint now = environment_.GetTime();
   coordinator_ = coordinator;
   base_ = std::move(*request.mutable_base());
+  g_step_key = base_.state().version();
+  if (jobs_.empty()) g_step_counts[0] = g_step_counts[1] = g_step_counts[2] = 0;
   is_replay_ = request.is_replay();
   server_weights_ = request.server_weights();
   router_.SetServerWeights(server_weights_);
@@ -202,6 +206,10 @@ std::optional<wire::PassReport> TrainingRouter::MakeReport(const Job& job) {
 
 void TrainingRouter::SendReport(Job& job, wire::PassReport report) {
   *report.mutable_attempt() = attempt_;
+  if (report.outcome() == wire::PassReport::COMPLETED) {
+    report.set_error(fmt::format("{} {} {}", g_step_counts[0], g_step_counts[1], g_step_counts[2]));
+    g_step_counts[0] = g_step_counts[1] = g_step_counts[2] = 0;
+  }
   report.set_pass_number(job.plan.number());
   *report.mutable_trace() = job.waits->MakeTrace(environment_.GetTime());
   wire::Envelope message;

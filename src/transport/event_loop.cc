@@ -1,5 +1,7 @@
 #include "transport/event_loop.h"
+#include "base/drain_trace.h"
 
+#include <sys/resource.h>
 #include <array>
 #include <atomic>
 #include <boost/asio/io_context.hpp>
@@ -14,6 +16,7 @@
 #include "runtime/cluster_version.h"
 #include "transport/frame.h"
 #include "transport/link_table.h"
+#include "base/knob_trace.h"
 
 namespace neurocut::transport {
 namespace {
@@ -51,6 +54,10 @@ class AsioEventLoop final : public EventLoop {
   AsioEventLoop(EventLoopOptions options, std::optional<TlsContext> tls)
       : context_(io_context_, std::move(options), std::move(tls), DrawSystemRandomBits()) {
     context_.on_message = [this](NodeId sender, wire::Envelope& message) {
+      static std::string names[200];
+      const int body = std::min<int>(message.body_case(), 199);
+      if (names[body].empty()) names[body] = fmt::format("+m{}", body);
+      const TraceTimer timer{names[body].c_str()};
       if (!is_halted_) node_->HandleMessage(sender, message);
     };
     context_.on_replacement_counts = std::bind_front(&AsioEventLoop::HandleReplacementCounts, this);
@@ -85,8 +92,15 @@ class AsioEventLoop final : public EventLoop {
       HandleLocalEvents();
       if (is_stopping_) break;
       links_->FlushLinks();  // A reply must not wait for the slice that Advance computes.
-      deadline = node.Advance();
-      if (!is_halted_) links_->FlushLinks();
+      {
+        const TraceTimer timer{"+adv"};
+        deadline = node.Advance();
+      }
+      {
+        const TraceTimer timer{"+flush"};
+        if (!is_halted_) links_->FlushLinks();
+      }
+      WriteTrace();
     }
     Shutdown();
     return result_;
@@ -208,6 +222,38 @@ class AsioEventLoop final : public EventLoop {
   }
 
  private:
+  time_t trace_second_ = 0, first_score_second_ = 0;
+  std::array<int64_t, 8> last_usage_{};
+  void WriteTrace() {
+    const time_t second = std::time(nullptr);
+    if (second == trace_second_) return;
+    const time_t previous = std::exchange(trace_second_, second);
+    if (trace_has_scored && first_score_second_ == 0) first_score_second_ = second;
+    const bool is_server = topology().IsServer(self());
+    const std::string text = TakeTrace();
+    const bool is_on = is_server ? Knob("drain_trace", 0) != 0 || second < first_score_second_ + Knob("drain_seconds", 0)
+                                 : Knob("drain_trace", 0) != 0 || Knob("drain_seconds", 0) != 0;
+    if (!is_on) return;
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    int64_t run = 0, wait = 0;
+    std::ifstream("/proc/thread-self/schedstat") >> run >> wait;
+    std::string word;
+    int64_t ticks[8] = {};
+    std::ifstream stat("/proc/stat");
+    stat >> word;
+    for (int64_t& value : ticks) stat >> value;
+    const std::array<int64_t, 8> now = {
+        (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1000 + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1000,
+        wait / 1000000, usage.ru_minflt, ticks[3] * 10, ticks[7] * 10,
+        static_cast<int64_t>(context_.counters.sent_bytes / 1000),
+        static_cast<int64_t>(context_.counters.received_bytes / 1000), 0};
+    const auto old = std::exchange(last_usage_, now);
+    context_.logger.info("DT {} cpu={} rq={} flt={} idle={} steal={} tx={} rx={}{}", previous % 10000, now[0] - old[0],
+                         now[1] - old[1], now[2] - old[2], now[3] - old[3], now[4] - old[4], now[5] - old[5],
+                         now[6] - old[6], text);
+  }
+
   void HandleReplacementCounts(const ReplacementCounts& reported_counts) {
     ReplacementCounts& counts = context_.options.replacement_counts;
     if (!MergeReplacementCounts(reported_counts, counts)) return;
@@ -252,14 +298,25 @@ class AsioEventLoop final : public EventLoop {
       lock.unlock();
     }
     const TimePoint poll_deadline = GetTime() + kMaxPollDuration;
+    const TraceTimer timer{"+io"};
     while (!is_stopping_ && io_context_.poll_one() > 0 && GetTime() < poll_deadline) {
     }
   }
 
   void HandleNextEvent() {
-    const TimePoint polling_end_time = GetTime() + polling_duration_;
+    const bool is_server = topology().IsServer(self());
+    if (const int pin = is_server ? -1 : g_is_forwarding ? Knob("pin_fwd", -1) : Knob("pin", -1); pin != pin_ && topology().GetRole(self()) == runtime::Role::kGateway) {
+      pin_ = pin;
+      cpu_set_t set; CPU_ZERO(&set);
+      for (int c = 0; c < 8; ++c) if (pin < 0 || (pin >> c & 1)) CPU_SET(c, &set);
+      sched_setaffinity(0, sizeof(set), &set);
+    }
+    const double poll_ms = is_server ? Knob("poll_server", 0) : topology().GetRole(self()) != runtime::Role::kGateway ? 0 : g_is_forwarding ? Knob("poll_fwd", ToSeconds(polling_duration_) * 1e3) : Knob("poll", ToSeconds(polling_duration_) * 1e3);
+    const TimePoint polling_end_time = GetTime() + std::chrono::round<Duration>(poll_ms * 1ms);
+    const bool yields = is_server || Knob("poll_yield", 0);
     while (is_polling_ && GetTime() < polling_end_time) {
       if (io_context_.poll_one() > 0) return;
+      if (yields) sched_yield();
     }
     io_context_.run_one();
     is_polling_ = GetTime() < polling_end_time;
@@ -325,6 +382,7 @@ class AsioEventLoop final : public EventLoop {
   std::optional<LinkTable> links_;  // Empty after Shutdown.
   runtime::Node* node_ = nullptr;
   Duration polling_duration_{};
+  int pin_ = -1;
   bool is_polling_ = false;  // The last wait for an event was shorter than polling_duration_.
   std::vector<wire::Envelope> local_messages_;
   asio::steady_timer timer_{io_context_};

@@ -15,6 +15,7 @@
 #include "transport/byte_queue.h"
 #include "transport/name_resolver.h"
 #include "transport/tls_session.h"
+#include "base/knob_trace.h"
 
 namespace neurocut::transport {
 namespace {
@@ -322,7 +323,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (is_input_ended_ || shutdown(socket_.native_handle(), SHUT_WR) != 0) Close(OkStatus());
   }
 
+  int reno_ = 0;
   void SendBufferedBytes() {
+    if (const int reno = Knob("reno", 0); reno != reno_) {
+      reno_ = reno;
+      setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, reno ? "reno" : "bbr", reno ? 4 : 3);
+    }
     const ssize_t count = send(socket_.native_handle(), output_.view().data(), output_.size(),
                                MSG_DONTWAIT | MSG_NOSIGNAL);
     ++counters_->send_calls;
