@@ -83,6 +83,11 @@ The runs under 80% on time, and those at 11,813, had a median of 10 to 775 ms al
 Earlier single runs with two servers met both targets with 32 and 65 rows, with 8 rows on a timer, with gRPC on a timer and with `timeout_ms` of 30, and missed 99% with a timer of 100 ms (89%).
 After two of them, the one with 8 rows and the one with the timeout, 46% and 87% of the scores failed. The cause was not traced, and neither case repeats in simulation.
 
+With `--rate 6000 --seconds 6` on two servers, both of those cases then passed three of three. There the triple load was just at the capacity, which varied from 14,600 to 22,200.
+Pipelined clients got 47%, 47% and 64% of their answers within 100 ms. Alternating runs then gave 86, 100, 100, 100, 100 and 100% before this work, and 99.9, 100, 100, 50, 98 and 100% after it.
+The slow runs of the new build were those at a measured capacity of 14,600, which the old build never met. The likely cause is that a fall of the capacity counts as a failover for 3 s.
+A simulated load of 11,700 rows a second shows that in both builds: 48% of two seconds' scores took 100 ms before, and 32% after.
+
 At 1x on 398 simulated servers, with a paused server and a paused coordinator, 0.0% of the scores were refused with `--noise noisy`, `wakeups` and `noisy-gateways` (seeds 7301 and 7302).
 `RefusesNoBurstOfScores` passed with 36 fresh seeds. Of 8,800 fresh cases of the queue model, 5 failed, and 6 before.
 
