@@ -3,8 +3,8 @@
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
+from harness.faketime import build_faketime_preload
 from harness.workload import PROBE_ROWS, make_batch
 from known_issue import check_promise, known_issue
 
@@ -22,13 +22,13 @@ def test_gateway_whose_clock_was_frozen_serves_no_stale_version(
     configure_cluster, resources, tmp_path
 ):
     """SIGSTOP and libfaketime emulate a paused virtual machine, whose clocks do not advance."""
-    [library_path] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    preload = build_faketime_preload(tmp_path)
     clock_path, offset_seconds = tmp_path / "clock", 0
     write_clock_offset(clock_path, offset_seconds)
     cluster = configure_cluster(replicas=1, gateways=2)
     cluster.command_prefixes["gateway-0"] = [
         "env",
-        f"LD_PRELOAD={library_path}",
+        f"LD_PRELOAD={preload}",
         f"FAKETIME_TIMESTAMP_FILE={clock_path}",
         "FAKETIME_NO_CACHE=1",
         "FAKETIME_DONT_FAKE_MONOTONIC=0",
