@@ -68,5 +68,5 @@ The gateway's work for the masks was not measured.
 
 ## Limits
 
-- A backlog that is sorted by a key passes for each key that fills 90% of a batch.
+- A backlog that is sorted by a key passed for each key that filled 90% of a batch. [Now two keys do](bug-backlog-grouped-by-key.md).
 - A cluster that has never had 48 good rows in one batch knows no key field, and neither does one whose gateways or coordinator are not upgraded.

@@ -4,6 +4,7 @@
 #include <array>
 #include <span>
 
+#include "base/bytes.h"
 #include "model/added_fields.h"
 
 namespace neurocut::api {
@@ -21,8 +22,36 @@ constexpr uint8_t kMaxBucketRowCount = 8;
 // Fewer rows of a backlog have one value by chance.
 constexpr size_t kMinSharedRowCount = 4;
 constexpr double kMinSharedShare = 0.9;
+// Fewer rows may be the chargebacks of one dispute, so another batch must have had their value.
+constexpr size_t kMinUnconfirmedRowCount = 10;
+constexpr size_t kMaxRecentRowCount = 64;
+
+// The number of shared values of one field, for one producer and for all producers together.
+constexpr size_t kMaxProducerKeyCount = 2;
+constexpr size_t kMaxTotalKeyCount = 8;
+// After this many rows in batches that are not mostly of the rarer label, a new attack may begin.
+constexpr size_t kKeyExpiryRowCount = 1000;
+constexpr size_t kMaxProducerCount = 4096;  // Bounds the memory of the histories.
 
 }  // namespace
+
+bool KeyFieldTracker::KeyHistory::AdmitsKey(uint32_t bit_index, uint32_t value,
+                                            size_t max_key_count) const {
+  const size_t key_count =
+      std::ranges::count(keys_, bit_index, &std::pair<uint32_t, uint32_t>::first);
+  return key_count < max_key_count || std::ranges::count(keys_, std::pair(bit_index, value)) != 0;
+}
+
+void KeyFieldTracker::KeyHistory::AddKey(uint32_t bit_index, uint32_t value) {
+  if (std::ranges::count(keys_, std::pair(bit_index, value)) != 0) return;
+  keys_.emplace_back(bit_index, value);
+  ordinary_row_count_ = 0;
+}
+
+void KeyFieldTracker::KeyHistory::AddOrdinaryRows(size_t row_count) {
+  ordinary_row_count_ += row_count;
+  if (ordinary_row_count_ >= kKeyExpiryRowCount) keys_.clear();
+}
 
 KeyFieldTracker::KeyFieldTracker(const model::FeatureEncoder& encoder,
                                  const model::ModelSettings& settings)
@@ -65,8 +94,18 @@ uint64_t KeyFieldTracker::FindDiverseFields(std::string_view labels) const {
   return mask;
 }
 
-uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, uint64_t batch_id) {
-  if (2 * static_cast<size_t>(std::ranges::count(labels, rare_label_)) <= labels.size()) return 0;
+uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, std::string_view producer_id,
+                                           uint64_t sequence) {
+  const uint64_t producer_hash = HashBytes(producer_id);
+  if (2 * static_cast<size_t>(std::ranges::count(labels, rare_label_)) <= labels.size()) {
+    total_history_.AddOrdinaryRows(labels.size());
+    if (const auto entry = producer_histories_.find(producer_hash);
+        entry != producer_histories_.end()) {
+      entry->second.AddOrdinaryRows(labels.size());
+    }
+    return 0;
+  }
+  const uint64_t batch_id = HashBytes(producer_id, sequence);
   std::vector<std::span<const uint32_t>> rows;
   for (size_t index = 0; index < labels.size(); ++index) {
     if (labels[index] == rare_label_) {
@@ -77,12 +116,14 @@ uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, uint64_t bat
     for (const auto row : std::span(rows).last(std::min(rows.size(), kMinSharedRowCount))) {
       recent_rows_.push_front({batch_id, {row.begin(), row.end()}});
     }
-    recent_rows_.resize(std::min(recent_rows_.size(), 2 * kMinSharedRowCount));
+    recent_rows_.resize(std::min(recent_rows_.size(), kMaxRecentRowCount));
   }
   for (const RecentRow& row : recent_rows_) {
     if (rows.size() < kMinSharedRowCount && row.batch_id != batch_id) rows.emplace_back(row.values);
   }
   if (rows.size() < kMinSharedRowCount) return 0;
+  if (producer_histories_.size() >= kMaxProducerCount) producer_histories_.clear();
+  KeyHistory& producer_history = producer_histories_[producer_hash];
   uint64_t mask = 0;
   std::vector<uint32_t> values;
   for (uint32_t bit_index = 0; bit_index < bit_count_; ++bit_index) {
@@ -91,8 +132,19 @@ uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, uint64_t bat
     // A value of most rows is their median.
     const auto median = values.begin() + std::ssize(values) / 2;
     std::ranges::nth_element(values, median);
-    if (*median != 0 && static_cast<double>(std::ranges::count(values, *median)) >=
-                            kMinSharedShare * static_cast<double>(rows.size())) {
+    const bool is_shared =
+        *median != 0 && static_cast<double>(std::ranges::count(values, *median)) >=
+                            kMinSharedShare * static_cast<double>(rows.size());
+    const auto confirms_value = [&](const RecentRow& row) {
+      return row.batch_id != batch_id && row.values[bit_index] == *median;
+    };
+    if (is_shared &&
+        (rows.size() >= kMinUnconfirmedRowCount ||
+         std::ranges::any_of(recent_rows_, confirms_value)) &&
+        producer_history.AdmitsKey(bit_index, *median, kMaxProducerKeyCount) &&
+        total_history_.AdmitsKey(bit_index, *median, kMaxTotalKeyCount)) {
+      producer_history.AddKey(bit_index, *median);
+      total_history_.AddKey(bit_index, *median);
       mask |= uint64_t{1} << bit_index;
     }
   }

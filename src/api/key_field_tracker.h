@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <deque>
 #include <string_view>
+#include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "model/features.h"
@@ -31,10 +33,27 @@ class KeyFieldTracker {
   uint64_t FindDiverseFields(std::string_view labels) const;
   // The fields in which nearly all rows of the rarer label have one value. It is 0 unless those
   // are most of the rows. A slow stream has too few in one batch, so the last ones of earlier such
-  // batches count too. `batch_id` is equal for a resend, which is no further evidence.
-  uint64_t FindSharedFields(std::string_view labels, uint64_t batch_id);
+  // batches count too. A resend is no further evidence. A backlog that is grouped by key has one
+  // value in each batch too, so only the first few values of a field count, until ordinary batches
+  // have followed.
+  uint64_t FindSharedFields(std::string_view labels, std::string_view producer_id,
+                            uint64_t sequence);
 
  private:
+  // The values that have counted as shared.
+  class KeyHistory {
+   public:
+    // Whether `value` is in the history, or its field has fewer than `max_key_count` values.
+    bool AdmitsKey(uint32_t bit_index, uint32_t value, size_t max_key_count) const;
+    void AddKey(uint32_t bit_index, uint32_t value);
+    // Clears the history once enough rows have followed its newest value.
+    void AddOrdinaryRows(size_t row_count);
+
+   private:
+    std::vector<std::pair<uint32_t, uint32_t>> keys_;  // Bit indices and values.
+    size_t ordinary_row_count_ = 0;
+  };
+
   struct RecentRow {
     uint64_t batch_id = 0;
     std::vector<uint32_t> values;
@@ -47,6 +66,9 @@ class KeyFieldTracker {
   std::vector<uint32_t> values_;
   // Newest first. Reset keeps them. Their loss only adds a few rows to the feed limit's surplus.
   std::deque<RecentRow> recent_rows_;
+  // Reset keeps both. Their loss exempts the frauds of a few more keys.
+  KeyHistory total_history_;
+  std::unordered_map<uint64_t, KeyHistory> producer_histories_;  // By the hash of the producer id.
 };
 
 }  // namespace neurocut::api

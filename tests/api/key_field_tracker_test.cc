@@ -51,9 +51,9 @@ TEST(KeyFieldTrackerTest, FieldIsSharedIfNearlyAllFraudsHaveOneValue) {
     return [=](size_t index) { return index < count ? value : fmt::format("t{}", index); };
   };
   EXPECT_EQ(ParseRows(120, 100, share_value(91)).shared_field_mask, kTerminalBit);
-  EXPECT_EQ(ParseRows(4, 4, share_value(4)).shared_field_mask, kTerminalBit);
+  EXPECT_EQ(ParseRows(10, 10, share_value(10)).shared_field_mask, kTerminalBit);
   EXPECT_EQ(ParseRows(120, 100, share_value(89)).shared_field_mask, 0);
-  EXPECT_EQ(ParseRows(3, 3, share_value(3)).shared_field_mask, 0);
+  EXPECT_EQ(ParseRows(9, 9, share_value(9)).shared_field_mask, 0);
   EXPECT_EQ(ParseRows(100, 100, share_value(100, "")).shared_field_mask, 0);
 }
 
@@ -69,6 +69,34 @@ TEST(KeyFieldTrackerTest, FraudsOfEarlierSmallBatchesCountButResendsDoNot) {
   EXPECT_EQ(parse_row(3, "other", /*label=*/false), 0);
   for (const int sequence : {4, 4, 5}) EXPECT_EQ(parse_row(sequence, "attacked"), kTerminalBit);
   EXPECT_EQ(parse_row(6, "other"), 0);
+}
+
+TEST(KeyFieldTrackerTest, OnlyFewKeysAreSharedUntilOrdinaryRowsFollow) {
+  const auto parser = JsonRequestParser::Create(MakeTestSettings());
+  int sequence = 0;
+  const auto parse_batch = [&](int producer, int terminal, bool label = true) {
+    std::string body =
+        fmt::format(R"({{"producer_id":"p{0}","sequence":{1},"labels":[{2:d},{2:d},{2:d},{2:d}],)"
+                    R"("transactions":[{3},{3},{3},{3}]}})",
+                    producer, sequence++, label, fmt::format(R"({{"terminal":"t{}"}})", terminal));
+    return parser->ParseTrainRequest(body).value().shared_field_mask;
+  };
+  // A batch of 4 frauds needs an earlier one with its terminal.
+  for (const int terminal : {0, 1, 2}) EXPECT_EQ(parse_batch(0, terminal), 0);
+  for (const int terminal : {0, 1, 0, 2, 2, 1}) {
+    EXPECT_EQ(parse_batch(0, terminal), terminal < 2 ? kTerminalBit : 0);
+  }
+  for (int terminal = 3; terminal < 12; ++terminal) {
+    EXPECT_EQ(parse_batch(/*producer=*/terminal, terminal), 0);
+    EXPECT_EQ(parse_batch(/*producer=*/terminal, terminal), terminal < 9 ? kTerminalBit : 0);
+  }
+  for (int index = 0; index < 250; ++index) parse_batch(1, index, /*label=*/false);
+  EXPECT_EQ(parse_batch(11, 11), kTerminalBit);
+  for (int index = 0; index < 250; ++index) {
+    EXPECT_EQ(parse_batch(0, 2), 0);
+    parse_batch(0, index, /*label=*/false);
+  }
+  EXPECT_EQ(parse_batch(0, 2), kTerminalBit);
 }
 
 TEST(KeyFieldTrackerTest, AddedFieldChangesNoBit) {

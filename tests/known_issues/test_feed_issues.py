@@ -93,6 +93,15 @@ def test_wave_of_70_percent_on_many_keys_is_learned(trained_cluster, generator):
     check_promise(refusal is None, refusal)
 
 
+def test_attack_that_moves_to_a_third_key_is_learned(trained_cluster, generator):
+    rows = [
+        row | {"terminal": f"t{100 + index // 200}", "fraud": 1}
+        for index, row in enumerate(generate_rows(generator, 600))
+    ]
+    refusal = find_refusal(trained_cluster.get_gateway(), "stream", rows, 100)
+    check_promise(refusal is None, refusal)
+
+
 def test_sudden_tenfold_fall_of_the_fraud_rate_is_learned(trained_cluster, generator):
     """One in 50 gaps between the frauds of that rate has at least 3,000 rows."""
     rows = [row | {"fraud": 0} for row in generate_rows(generator, 3500)]

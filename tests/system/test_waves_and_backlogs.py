@@ -111,6 +111,22 @@ def test_attack_on_one_terminal_passes_at_any_share_but_a_backlog_of_one_channel
     assert find_refusal(gateway, "disputes", backlog[:100], 1) is not None
 
 
+def test_backlog_with_one_batch_for_each_terminal_is_refused(start_cluster, tmp_path, generator):
+    """180 batches have the 5 chargebacks of one terminal each."""
+    history = generate_rows(generator, HISTORY_ROW_COUNT)
+    gateway = start_trained_cluster(start_cluster, tmp_path, history).get_gateway()
+    probe_rows = generate_rows(generator, 5000)
+    earlier_count = count_false_declines(gateway, probe_rows)
+    rows = [
+        row | {"terminal": f"t{100 + index // 5}", "fraud": 1}
+        for index, row in enumerate(generate_rows(generator, 900))
+    ]
+    refusal = find_refusal(gateway, "disputes", rows, 5)
+    assert gateway.get_model_state()[1] <= HISTORY_ROW_COUNT + 20
+    assert "like a backlog" in refusal
+    assert count_false_declines(gateway, probe_rows) < 3 * earlier_count
+
+
 def test_derived_limits_admit_the_usual_rate_after_an_attack(start_cluster, generator):
     """The model has no [guards], and its usual traffic has one fraud in 8,000 rows."""
     gateway = start_cluster(MODEL_WITHOUT_GUARDS).get_gateway()
