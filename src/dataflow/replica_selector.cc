@@ -2,21 +2,15 @@
 
 #include <algorithm>
 
+#include "dataflow/estimate_decay.h"
+
 namespace neurocut::dataflow {
 namespace {
 
-// The estimate of an unused node halves in this time, so that it is measured again. Each
-// such measurement may hit a stall, and a noisy host stays noisy for tens of seconds.
-constexpr Duration kEstimateHalfLife = 10s;
 // About one request's service time. A scorer with this mean queue delay is over half busy, and its
 // slowest replies wait for several milliseconds (journal/score-factors.md).
 constexpr Duration kBusyQueueDelay = 500us;
 constexpr int kSmoothingDivisor = 8;
-
-Duration DecayEstimate(Duration estimate, Duration age) {
-  return std::chrono::round<Duration>(estimate /
-                                      (1 + ToSeconds(age) / ToSeconds(kEstimateHalfLife)));
-}
 
 }  // namespace
 
@@ -25,8 +19,8 @@ Duration ReplicaSelector::NodeState::DecayMean(Duration mean, TimePoint now) con
 }
 
 Duration ReplicaSelector::EstimateLatency(NodeId node, TimePoint now) const {
-  if (const std::optional<Duration> lag = lags_.GetLag(node)) {
-    return lags_.GetBaseLatency() + DecayEstimate(*lag, now - lags_.GetSampleTime(node));
+  if (const std::optional<Duration> lag = lags_.GetLag(node, now)) {
+    return lags_.GetBaseLatency() + *lag;
   }
   return nodes_[node].DecayMean(nodes_[node].mean_latency, now);
 }

@@ -1,12 +1,13 @@
 #include "dataflow/reply_lags.h"
 
 #include <algorithm>
-#include <cmath>
+
+#include "dataflow/estimate_decay.h"
 
 namespace neurocut::dataflow {
 namespace {
 
-// With fewer, a server's own reply is too often the reference. Such placements usually share one
+// With fewer, the median reply is the first one. Such placements usually share one
 // machine, where a latency is mostly queueing, which the faster mean of ReplicaSelector follows.
 constexpr size_t kMinPartitionCount = 5;
 constexpr uint32_t kSmoothingSampleCount = 32;
@@ -15,7 +16,7 @@ constexpr uint32_t kSmoothingSampleCount = 32;
 constexpr double kSampleWeightPerSecond = 0.25;
 constexpr double kMaxSparseSampleWeight = 0.3;
 // Of the expected latency. The bound keeps one long pause from excluding a server for minutes.
-constexpr double kMaxSampleRatio = 4;
+constexpr int kMaxSampleRatio = 4;
 
 }  // namespace
 
@@ -24,7 +25,10 @@ void ReplyLags::RecordRequest(HopId hop_id, size_t partition_count, NodeId serve
   ExpireHops(now);
   const auto [entry, is_new] = hops_.try_emplace(hop_id);
   Hop& hop = entry->second;
-  if (is_new) hop.requests.reserve(partition_count);
+  if (is_new) {
+    hop.early_reply_count = partition_count / 2;
+    hop.requests.reserve(partition_count);
+  }
   if (std::ranges::count(hop.requests, server, &Request::server) == 0) {
     hop.requests.push_back({server, now});
   }
@@ -38,42 +42,42 @@ void ReplyLags::RecordReply(HopId hop_id, NodeId server, bool is_declined, TimeP
   if (request == hop.requests.end()) return;
   if (!is_declined) {
     const Duration latency = now - request->send_time;
-    if (!hop.first_latency) first_latency_.AddSample(hop.first_latency.emplace(latency));
-    AddSample(server, std::max<Duration>(latency - *hop.first_latency, 0ns), now);
+    if (!hop.median_latency && --hop.early_reply_count == 0) {
+      median_latency_.AddSample(hop.median_latency.emplace(latency));
+    }
+    AddSample(server, std::max<Duration>(latency - hop.median_latency.value_or(latency), 0ns), now);
   }
   hop.requests.erase(request);
   if (hop.requests.empty()) hops_.erase(entry);
 }
 
-std::optional<Duration> ReplyLags::GetLag(NodeId server) const {
+std::optional<Duration> ReplyLags::GetLag(NodeId server, TimePoint now) const {
   const ServerState& state = servers_[server];
   if (state.sample_count == 0) return std::nullopt;
-  return std::chrono::round<Duration>(state.lag_seconds * 1s);
+  return DecayEstimate(state.mean_lag, now - state.sample_time);
 }
 
 void ReplyLags::ExpireHops(TimePoint now) {
   while (!hops_.empty() &&
          now >= hops_.begin()->second.requests.back().send_time + reply_timeout_) {
     const Hop hop = std::move(hops_.extract(hops_.begin()).mapped());
-    // Without any reply, the cause is more likely this node than the servers.
-    if (!hop.first_latency) continue;
+    // If most replies are missing, the cause is more likely this node than the servers.
+    if (!hop.median_latency) continue;
     for (const Request& request : hop.requests) AddSample(request.server, reply_timeout_, now);
   }
 }
 
 void ReplyLags::AddSample(NodeId server, Duration lag, TimePoint now) {
   ServerState& state = servers_[server];
-  double sample = ToSeconds(lag);
-  if (state.sample_count != 0) {
-    sample = std::min(sample, kMaxSampleRatio * (ToSeconds(GetBaseLatency()) + state.lag_seconds));
-  }
+  // Without the decay, one early reply would restore the old mean, and end the server's trial.
+  state.mean_lag = GetLag(server, now).value_or(0ns);
+  const Duration sample = std::min(lag, kMaxSampleRatio * (GetBaseLatency() + state.mean_lag));
   state.sample_count = std::min(state.sample_count + 1, kSmoothingSampleCount);
   const double weight =
       std::max(1.0 / state.sample_count,
                std::min(kMaxSparseSampleWeight,
                         kSampleWeightPerSecond * ToSeconds(now - state.sample_time)));
-  state.lag_seconds =
-      std::sqrt(std::lerp(state.lag_seconds * state.lag_seconds, sample * sample, weight));
+  state.mean_lag += std::chrono::round<Duration>((sample - state.mean_lag) * weight);
   state.sample_time = now;
 }
 

@@ -13,9 +13,9 @@ namespace neurocut::dataflow {
 
 // Estimates how much each server delays the hops of live passes (journal/late-scores.md).
 //
-// A request's lag is its latency minus that of its hop's first reply. That leaves out the router's
-// own stalls, which delay all replies of a hop, and exceed the differences between servers. A hop
-// ends with its last reply, so the estimate is a root mean square, which weights rare large lags.
+// A request's lag is the time by which its latency exceeds that of its hop's median reply, or 0.
+// That leaves out the router's own stalls, which delay all replies of a hop, and exceed the
+// differences between servers. A hop ends with its last reply, so an early one gains nothing.
 class ReplyLags {
  public:
   using HopId = std::pair<uint64_t, uint32_t>;  // A pass id and a stage index.
@@ -28,11 +28,10 @@ class ReplyLags {
   // Call it also for a reply that a hedge has overtaken. Ignores one without a recorded request.
   void RecordReply(HopId hop_id, NodeId server, bool is_declined, TimePoint now);
 
-  // The latency of a usual first reply. It is the part of a latency that GetLag leaves out.
-  Duration GetBaseLatency() const { return first_latency_.value().value_or(0ns); }
-  // Absent before the first sample of `server`.
-  std::optional<Duration> GetLag(NodeId server) const;
-  TimePoint GetSampleTime(NodeId server) const { return servers_[server].sample_time; }
+  // The latency of a usual median reply. It is the part of a latency that GetLag leaves out.
+  Duration GetBaseLatency() const { return median_latency_.value().value_or(0ns); }
+  // The mean, which decays while `server` has no samples. Absent before its first.
+  std::optional<Duration> GetLag(NodeId server, TimePoint now) const;
 
  private:
   struct Request {
@@ -40,11 +39,12 @@ class ReplyLags {
     TimePoint send_time;
   };
   struct Hop {
-    std::optional<Duration> first_latency;
+    size_t early_reply_count = 0;  // Of those still missing, up to and including the median one.
+    std::optional<Duration> median_latency;
     std::vector<Request> requests;  // Those without a reply, by send time. Never empty.
   };
   struct ServerState {
-    double lag_seconds = 0;
+    Duration mean_lag{};
     uint32_t sample_count = 0;  // It saturates.
     TimePoint sample_time = kDistantPast;
   };
@@ -54,7 +54,7 @@ class ReplyLags {
 
   const Duration reply_timeout_;
   std::map<HopId, Hop> hops_;  // Pass ids ascend with time.
-  QuantileTracker first_latency_{0.5};
+  QuantileTracker median_latency_{0.5};
   runtime::NodeTable<ServerState> servers_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "base/random.h"
 #include "dataflow/replica_selector.h"
 #include "tests/simulation/fake_environment.h"
@@ -9,25 +11,33 @@
 namespace neurocut::dataflow {
 namespace {
 
-constexpr Duration kReplyTimeout = 1s;
 constexpr size_t kPartitionCount = 5;
-constexpr NodeId kReferenceServer(3);  // Of another partition. It always answers first.
+// Of other partitions. The second one's reply is the median of a hop.
+constexpr std::array kEarlyServers = {NodeId(2), NodeId(3)};
 
 class ReplyLagsTest : public testing::Test {
  protected:
   ReplyLagsTest() { selector_.set_view(runtime::ServerSet("\x0f")); }
 
-  // Runs two requests of a hop. `stall` delays both replies, and `lag` only that of `server`.
-  void RunHop(NodeId server, Duration lag, Duration stall = 0ms) {
-    const ReplyLags::HopId hop_id(++pass_id_, 0);
-    for (const NodeId node : {kReferenceServer, server}) {
-      lags_.RecordRequest(hop_id, kPartitionCount, node, base_.GetTime());
-    }
-    base_.AdvanceTime(2ms + stall);
-    lags_.RecordReply(hop_id, kReferenceServer, false, base_.GetTime());
-    base_.AdvanceTime(lag);
-    lags_.RecordReply(hop_id, server, false, base_.GetTime());
+  void SendRequest(NodeId server, size_t partition_count = kPartitionCount) {
+    lags_.RecordRequest({pass_id_, 0}, partition_count, server, base_.GetTime());
   }
+  void ReceiveReply(NodeId server, Duration delay, bool is_declined = false) {
+    base_.AdvanceTime(delay);
+    lags_.RecordReply({pass_id_, 0}, server, is_declined, base_.GetTime());
+  }
+  // Runs a hop up to its median reply, which `stall` delays. `server` has not answered yet.
+  void StartHop(NodeId server, Duration stall = 0ms) {
+    ++pass_id_;
+    for (const NodeId node : {kEarlyServers[0], kEarlyServers[1], server}) SendRequest(node);
+    ReceiveReply(kEarlyServers[0], 1ms);
+    ReceiveReply(kEarlyServers[1], 1ms + stall);
+  }
+  void RunHop(NodeId server, Duration lag, Duration stall = 0ms) {
+    StartHop(server, stall);
+    ReceiveReply(server, lag);
+  }
+  std::optional<Duration> GetLag(NodeId server) { return lags_.GetLag(server, base_.GetTime()); }
   std::optional<NodeId> ChooseNode() const {
     return selector_.ChooseNode({{NodeId(0), NodeId(1)}, 2, 2, 2}, {}, 10ms);
   }
@@ -48,59 +58,52 @@ TEST_F(ReplyLagsTest, StallsOfTheRouterDoNotChangeTheChoice) {
   }
 }
 
-TEST_F(ReplyLagsTest, SteadyServerBeatsOneWithALowerMeanAndRareStalls) {
-  for (int index = 1; index <= 200; ++index) {
-    RunHop(NodeId(0), index % 10 == 0 ? 6ms : 0ms);
-    RunHop(NodeId(1), 1ms);
-    if (index >= 10) {
-      ASSERT_EQ(ChooseNode(), NodeId(1)) << "hop " << index;
-    }
+TEST_F(ReplyLagsTest, RepliesUpToTheMedianHaveNoLag) {
+  RunHop(NodeId(0), 3ms);
+  EXPECT_EQ(GetLag(kEarlyServers[0]), 0ms);
+  EXPECT_EQ(GetLag(kEarlyServers[1]), 0ms);
+  EXPECT_EQ(GetLag(NodeId(0)), 3ms);
+}
+
+TEST_F(ReplyLagsTest, ServerIsTriedAgainAfterOneLongPauseAndStaysInUse) {
+  RunHop(NodeId(1), 300us);
+  RunHop(NodeId(0), 900ms);
+  for (int index = 0; index < 30; ++index) RunHop(NodeId(1), 300us);
+  EXPECT_EQ(ChooseNode(), NodeId(1));
+  for (int index = 0; index < 600; ++index) {
+    base_.AdvanceTime(1s);
+    RunHop(NodeId(1), 300us);
+  }
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_EQ(ChooseNode(), NodeId(0)) << "hop " << index;
+    RunHop(NodeId(0), 100us);
   }
 }
 
-TEST_F(ReplyLagsTest, ServerIsTriedAgainAfterOneLongPause) {
-  for (int index = 0; index < 100; ++index) RunHop(NodeId(0), 500us);
-  RunHop(NodeId(0), 900ms);
-  RunHop(NodeId(1), 1ms);
-  EXPECT_EQ(ChooseNode(), NodeId(1));
-  base_.AdvanceTime(60s);
-  RunHop(NodeId(1), 1ms);
-  EXPECT_EQ(ChooseNode(), NodeId(0));
+TEST_F(ReplyLagsTest, HopWithFewPartitionsGivesNoSample) {
+  SendRequest(NodeId(0), kPartitionCount - 1);
+  ReceiveReply(NodeId(0), 7ms);
+  EXPECT_EQ(GetLag(NodeId(0)), std::nullopt);
 }
 
-TEST(ReplyLagsSampleTest, HopWithFewPartitionsGivesNoSample) {
-  ReplyLags lags(kReplyTimeout);
-  const TimePoint start_time;
-  lags.RecordRequest({1, 0}, kPartitionCount - 1, NodeId(0), start_time);
-  lags.RecordReply({1, 0}, NodeId(0), false, start_time + 7ms);
-  EXPECT_EQ(lags.GetLag(NodeId(0)), std::nullopt);
-  EXPECT_EQ(lags.GetBaseLatency(), 0ms);
+TEST_F(ReplyLagsTest, HedgeAndOvertakenRequestCountFromTheirOwnSendTimes) {
+  StartHop(NodeId(0));
+  SendRequest(NodeId(1));
+  ReceiveReply(NodeId(1), 3ms);
+  EXPECT_EQ(GetLag(NodeId(1)), 1ms);
+  ReceiveReply(NodeId(0), 2ms);
+  EXPECT_EQ(GetLag(NodeId(0)), 5ms);
 }
 
-TEST(ReplyLagsSampleTest, HedgeAndOvertakenRequestCountFromTheirOwnSendTimes) {
-  ReplyLags lags(kReplyTimeout);
-  const TimePoint start_time;
-  for (const uint32_t server : {0, 1})
-    lags.RecordRequest({1, 0}, kPartitionCount, NodeId(server), start_time);
-  lags.RecordReply({1, 0}, NodeId(0), false, start_time + 2ms);
-  lags.RecordRequest({1, 0}, kPartitionCount, NodeId(2), start_time + 4ms);
-  lags.RecordReply({1, 0}, NodeId(2), false, start_time + 7ms);
-  lags.RecordReply({1, 0}, NodeId(1), false, start_time + 30ms);
-  EXPECT_EQ(lags.GetLag(NodeId(1)), 28ms);
-  EXPECT_EQ(lags.GetLag(NodeId(2)), 1ms);
-}
-
-TEST(ReplyLagsSampleTest, MissingReplyCountsAsLateAndRefusalGivesNoSample) {
-  ReplyLags lags(kReplyTimeout);
-  const TimePoint start_time;
-  for (const uint32_t server : {0, 1, 2})
-    lags.RecordRequest({1, 0}, kPartitionCount, NodeId(server), start_time);
-  lags.RecordReply({1, 0}, NodeId(0), true, start_time + 1ms);
-  lags.RecordReply({1, 0}, NodeId(1), false, start_time + 2ms);
-  lags.RecordRequest({2, 0}, kPartitionCount, NodeId(1), start_time + kReplyTimeout);
-  EXPECT_EQ(lags.GetLag(NodeId(0)), std::nullopt);
-  EXPECT_EQ(lags.GetLag(NodeId(1)), 0ms);
-  EXPECT_EQ(lags.GetLag(NodeId(2)), kReplyTimeout);
+TEST_F(ReplyLagsTest, MissingReplyCountsAsLateAndRefusalGivesNoSample) {
+  StartHop(NodeId(0));
+  SendRequest(NodeId(1));
+  ReceiveReply(NodeId(1), 3ms, /*is_declined=*/true);
+  base_.AdvanceTime(base_.tuning().GetReplyTimeout());
+  EXPECT_EQ(GetLag(NodeId(0)), std::nullopt);
+  StartHop(NodeId(1));
+  EXPECT_GT(GetLag(NodeId(0)), 5ms);
+  EXPECT_EQ(GetLag(NodeId(1)), std::nullopt);
 }
 
 }  // namespace
