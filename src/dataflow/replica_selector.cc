@@ -1,6 +1,7 @@
 #include "dataflow/replica_selector.h"
 
 #include <algorithm>
+#include "base/knob_trace.h"
 
 namespace neurocut::dataflow {
 namespace {
@@ -25,8 +26,8 @@ Duration ReplicaSelector::NodeState::DecayMean(Duration mean, TimePoint now) con
 }
 
 Duration ReplicaSelector::EstimateLatency(NodeId node, TimePoint now) const {
-  if (const std::optional<Duration> lag = lags_.GetLag(node)) {
-    return lags_.GetBaseLatency() + DecayEstimate(*lag, now - lags_.GetSampleTime(node));
+  if (const std::optional<Duration> lag = lags_.GetLag(node); lag && Knob("lag", 0) >= 0) {
+    return lags_.GetBaseLatency() + DecayEstimate(*lag, std::chrono::round<Duration>((now - lags_.GetSampleTime(node)) * Knob("decay", 1)));
   }
   return nodes_[node].DecayMean(nodes_[node].mean_latency, now);
 }
@@ -51,7 +52,7 @@ std::optional<NodeId> ReplicaSelector::ChooseNode(const Route& route,
     return nodes_[node].DecayMean(nodes_[node].mean_queue_delay, now) > kBusyQueueDelay;
   };
   size_t failed_count = 0;
-  size_t extra_count = route.spare_count;
+  size_t extra_count = route.spare_count ? Knob("spares", route.spare_count) : 0;
   for (const NodeId node : std::span(route.nodes).first(route.preferred_count)) {
     const bool has_failed = !IsInView(node) || detector_.IsUnresponsive(node);
     failed_count += has_failed ? 1 : 0;

@@ -41,16 +41,19 @@ class ReplyLags {
   };
   struct Hop {
     std::optional<Duration> first_latency;
+    std::optional<Duration> median_latency;
+    size_t until_median = 0;
     std::vector<Request> requests;  // Those without a reply, by send time. Never empty.
   };
   struct ServerState {
     double lag_seconds = 0;
+    double b[3] = {};
     uint32_t sample_count = 0;  // It saturates.
     TimePoint sample_time = kDistantPast;
   };
 
   void ExpireHops(TimePoint now);
-  void AddSample(NodeId server, Duration lag, TimePoint now);
+  void AddSample(NodeId server, Duration lag, TimePoint now, Duration late = 0ns);
 
   const Duration reply_timeout_;
   std::map<HopId, Hop> hops_;  // Pass ids ascend with time.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "base/knob_trace.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -233,7 +234,7 @@ TimePoint Batcher::GetNextCutTime(const ClassQueue& queue) const {
   const Duration target = tuning_.scoring.score_latency_target;
   const Duration interval = std::min(
       std::chrono::round<Duration>(queue.context.median_pass_duration.value().value_or(0ms) *
-                                   tuning_.scoring.pass_interval_share),
+                                   Knob("share", tuning_.scoring.pass_interval_share)),
       std::max(target / 5, queue.context.admission.GetBaseLatency() - target));
   // An overload needs throughput, and larger passes take less CPU time for each row. But waiting
   // for them would take most of the latency that a short timeout allows.

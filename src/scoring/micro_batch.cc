@@ -5,6 +5,7 @@
 
 #include "dataflow/work_limit.h"
 #include "runtime/identifiers.h"
+#include "base/knob_trace.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -166,6 +167,7 @@ void MicroBatch::AdvanceJob(TimePoint now) {
 void MicroBatch::AnswerRequests(TimePoint now) {
   const runtime::CurrentVersion current = GetReplyVersion();
   std::span remaining_rows(job_->results());
+  TRACE(1, "B %ld %zu %ld %ld %ld %d %d %ld %ld %ld %ld %ld\n", TraceNow(), requests_.size(), (now - stage_times_.cut_time) / 1us, (stage_times_.read_end_time - stage_times_.cut_time) / 1us, (stage_times_.pass_start_time - stage_times_.cut_time) / 1us, (int)is_repeated_, (int)g_is_forwarding, stage_times_.hops.first_reply / 1us, stage_times_.hops.median_reply / 1us, stage_times_.hops.last_reply / 1us, stage_times_.hops.hedged_reply / 1us, (long)job_->record().state().version());
   for (PendingScore& request : requests_) {
     const auto rows = remaining_rows.first(request.content.row_count);
     remaining_rows = remaining_rows.subspan(rows.size());

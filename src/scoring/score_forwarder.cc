@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "model/rows.h"
 #include "runtime/cluster_version.h"
+#include "base/knob_trace.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -217,6 +218,7 @@ TimePoint ScoreForwarder::Advance() {
     for (PendingScore& request : call.requests) ScoreLocally(request);
   }
   targets_.Update(EstimatePassDuration(), has_one_core_, environment_.topology().gateway_count);
+  g_is_forwarding = targets_.is_forwarding();
   if (!targets_.is_forwarding()) {
     for (PendingScore& request : std::exchange(waiting_, {})) ScoreLocally(request);
   } else if (!waiting_.empty() && now >= next_send_time_) {

@@ -1,6 +1,7 @@
 #include "tools/bench/score_driver.h"
 
 #include <algorithm>
+#include "base/knob_trace.h"
 
 namespace neurocut::tools {
 namespace {
@@ -134,6 +135,12 @@ void ScoreDriver::HandleOutcome(const PoolOutcome& outcome) {
   if (hedging_clients_) {
     if (!hedging_clients_->AcceptOutcome(outcome, failure_code.empty())) return;
     gateway_index = hedging_clients_->GetFirstGatewayIndex(outcome.request.id);
+  }
+  if (FILE* file = TraceFile()) {
+    const uint32_t time = (TraceNow() - (BootClock::now() - scheduled_time) / 1us) / 1000 % 1000000000;
+    const uint16_t values[2] = {static_cast<uint16_t>(failure_code.empty() ? std::min<long>((outcome.reply_time - scheduled_time) / 10us, 65534) : 65535), static_cast<uint16_t>(gateway_index)};
+    std::fwrite(&time, 4, 1, file);
+    std::fwrite(values, 2, 2, file);
   }
   context_.recorder.RecordForGateway(gateway_index, scheduled_time,
                                      [&](IntervalStatistics& statistics) {
