@@ -12,14 +12,15 @@ One machine cannot answer these, since they depend on the tunnel and on shared h
 1. On 80 servers and 6 gateways: where does a hop's time go, packet by packet, and what makes a gateway slow: its own CPU use, or its host's other load?
 2. On 400 servers: which changes to forwarding, hops and steps gain more than the noise, and what makes scores late while a backlog drains?
 3. On 400 servers: how does the result compare with 622ba7d2, side by side?
-4. On 1,000 machines: does the cluster start, hold 1x and recover from a lost group? **This one is still open.** Such a run takes about 300 core-hours, and these took 480.
+4. On 1,000 machines: does the cluster start, hold 1x and recover from a lost group? **This one is still open.** Such a run takes about 300 core-hours, and these took 565.
 
 ## Method
 
-ab2e0130 has every variant of the first two questions. It reads a schedule for each from a file, and switches on the wall clock, on all machines at once. The schedules were balanced and random, with slots of 0.5 s, or up to 2 s where a variant has a memory.
+ab2e0130 and 884b42aa have every variant of the first two questions. Such a build reads a schedule for each from a file, and switches on the wall clock, on all machines at once. The schedules were balanced and random, with slots of 0.5 s, or up to 2 s where a variant has a memory.
 For each gateway and slot we took the logarithm of the p50, removed its local mean over about two slots, and fitted all variants at once with Huber weights. Effects are in percent, with a standard error. Those runs were not verified.
 
 With slots of 1 s and one trend for all gateways, as in [the earlier experiments](score-factors.md), the standard error was 2.3%, and nothing showed. This method gave 0.5% to 1% on 400 servers.
+But it [misled us](#a-gain-that-was-not-there) about variants that share state.
 
 ## One hop, packet by packet
 
@@ -46,23 +47,37 @@ In the same trace, we ranked the servers by several estimates, and compared that
 | 18% | 0.34 | 0.45 | 0.62 | 0.74 |
 | 60% | 0.15 | 0.23 | 0.40 | 0.62 |
 
-`ReplyLags` keeps the third estimate. It also learns the true latency of a request that a hedge has overtaken.
+### A gain that was not there
 
-| Against the mean latency of 8 | Score p50 | Score p90 | A pass's time after its median replies |
-|---|---|---|---|
-| 80 servers with two replicas | -4.5 ± 2.0 | -6 ± 6 | -3.5 ± 1.7 |
-| **400 servers, busy hosts** | **-7.3 ± 0.8** | -5.0 ± 1.7 | -22 ± 0.8 |
-| **400 servers, quiet hosts, the final code** | **-7.2 ± 1.0** | -6.9 ± 1.6 | -18 ± 0.9 |
-| The same run, the fourth estimate; as a root mean square; over 96 replies | -6.8; -6.7; -6.9 | -6.0; -6.6; -6.9 | -20; -19; -18 |
+We first built the third estimate, and switched between it and the old one twice a second:
 
-We expected the fourth estimate to win, and it tied. So did the number of replies (12 or 48), the bound on a sample (5 or 12 ms), and the half-life of an unused replica's estimate (3 to 30 s). In the simulator the p50 fell by 3%.
+| Against the mean latency of 8 | Score p50 | A pass's time after its median replies |
+|---|---|---|
+| 80 servers with two replicas | -4.5 ± 2.0 | -3.5 ± 1.7 |
+| 400 servers, busy hosts | -7.3 ± 0.8 | -22 ± 0.8 |
+| 400 servers, quiet hosts | -7.2 ± 1.0 | -18 ± 0.9 |
+| The same run, the fourth estimate | -6.8 ± 1.1 | -20 ± 0.9 |
+
+Beside 622ba7d2, that build's fastest gateways then gained only 3% after the median replies. Both estimators had learned from every request, so the old one's frequent retries of unused replicas had kept the new one's estimates fresh, at the old one's cost.
+Alone, the new one hardly retried. Its estimate decayed while a replica was unused, but one reply brought the old value back. By our arithmetic, one stall excluded a good replica for most of a minute.
+
+The next run gave each gateway each variant for 24 s, from empty lags, in a Latin square over the 16 gateways. The fit has a term for each gateway and each 4 s, and leaves out a variant's first 8 s.
+
+| Against the mean latency of 8 | A pass's p50 | Its time after the median replies |
+|---|---|---|
+| The third estimate, as first built | +0.9 ± 3.7 | -4.5 ± 2.2 |
+| It keeps its decay, with a half-life of 10 s; of 2.5 s | -2.2 ± 3.4; +0.7 ± 3.8 | -6.9 ± 1.9; -4.3 ± 2.0 |
+| **The fourth, which keeps its decay, with 10 s** | -5.2 ± 3.1 | **-14.1 ± 1.9** |
+| The same with 2.5 s | -8.5 ± 3.2 | -13.7 ± 1.7 |
+
+`ReplyLags` is the bold row: **0.5 ms of a pass**, where we had believed in 1.5 ms of a score. It also learns the true latency of a request that a hedge has overtaken. The simulator had shown 3% for the first form.
 
 One machine has at most two partitions in a hop. A build that used lags there had a p99 of 37, 35 and 30 ms at 1.25x, against 32, 30 and 28 for 622ba7d2. So hops with under five partitions keep the mean latency, and the difference was gone.
 Other commits lay between those two builds, so that does not prove the cause.
 
 ## Variants that were not kept
 
-Effects on the score p50 of all clients, on 400 servers at 1x unless stated. Two figures are two runs.
+Effects on the score p50 of all clients, on 400 servers at 1x unless stated. Two figures are two runs. Most ran with the first form of the lags, and those that change the choice of replicas shared its state.
 
 | Variant | Effect | Why it is not kept |
 |---|---|---|
@@ -92,4 +107,48 @@ Not built: the slowest gateways fail readiness. That helps only clients behind a
 The three passes after a commit with batches took 7, 3 and 2 ms longer than others, since a version read finds the commit before its notice arrives, and the pass is repeated. 1x had five such commits a second.
 [Steps now start further apart](fewer-step-messages.md), which gave -1.9 ± 1.1% on the faster half of the gateways.
 
-With 130,000 rows a second, version reads took 13 to 15 ms instead of 5 for 20 ms after each commit, and 0.8% of all rows waited over 25 ms for theirs. [That is not fixed](backlog-drain.md).
+With 130,000 rows a second, version reads took 13 to 15 ms instead of 5 for 20 ms after each commit, and about 0.8% of all rows waited over 25 ms for theirs. [That is not fixed](backlog-drain.md).
+
+## Results
+
+One set of machines ran all of these in this order, with 16 gateways and 5 controllers of three cores, and 16 load machines. Each change of build stopped one cluster and started the other. Runs took 50 s after 5 s of warm-up, without pauses, unless stated.
+The echo sent 1 kB from the same load machines to the same gateway hosts, 1,600 times a second. No score was refused. VERIFY_TEXT
+
+| Build | Score p50 / p99, ms | Late, % | Worst window, % | Acknowledgement p99, s | Echo p99, ms | Late echoes, % |
+|---|---|---|---|---|---|---|
+| 622ba7d2 | 15.9 / 51 | 1.03 | 1.5 | 0.57 | 15 | 0.030 |
+| 08981556, with the first form of the lags; **300 s with both pauses** | 17.4 / 47 | 0.71 | **2.0** | 0.75 | 15 | 0.014 |
+| 622ba7d2 | 16.1 / 38 | 0.21 | 0.5 | | 12 | 0.004 |
+| 08981556 | 15.4 / 36 | 0.17 | 0.3 | | 11 | 0.004 |
+| 622ba7d2 | 15.6 / 38 | 0.32 | 0.9 | 0.59 | 12 | 0.066 |
+| The Latin square, for 157 s | 16.1 / 58 | 1.60 | | | | |
+| 622ba7d2 | 19.5 / 58 | 2.09 | 2.9 | 0.66 | 19 | 0.011 |
+| 622ba7d2 | 17.9 / 46 | 0.59 | 0.9 | 0.59 | 15 | 0.011 |
+| 622ba7d2 | 18.4 / 51 | 1.02 | 1.7 | 0.49 | 18 | 0.023 |
+| **912be319** | 17.4 / 48 | 0.78 | 1.1 | 0.66 | 15 | 0.011 |
+| 622ba7d2 | 17.9 / 52 | 1.18 | 2.2 | 0.61 | 16 | 0.025 |
+| **912be319** | 16.4 / 43 | 0.41 | 0.5 | 0.72 | 13 | 0.004 |
+| **912be319 with 120,000 rows a second,** for 35 s | 17.4 / 48 | 0.76 | 1.0 | 0.87 | 14 | 0.004 |
+| 912be319, with the power loss below | | | | | | |
+| 622ba7d2 | 15.1 / 46 | 0.78 | 2.1 | 0.59 | 16 | 0.160 |
+| **912be319** | 15.1 / 39 | 0.28 | 0.5 | 0.67 | 13 | 0.005 |
+
+Three runs of 912be319 among those of 622ba7d2 never began. Our script had emptied its data directories and kept the record of its first start, so the cluster rightly stayed blocked.
+
+| Aim | Result |
+|---|---|
+| Half of the late scores | The three pairs had 0.76, 0.35 and 0.36 of them, and 0.49 together. **That does not prove the aim:** the echo was also better in each of those runs, and 622ba7d2 alone ran from 0.2% to 2.1%. |
+| A p50 of 16 ms | **Missed** in two of three: 17.4, 16.4 and 15.1 ms, against 18.4, 17.9 and 15.1. |
+| Three passing runs of five minutes | **Missed.** The only one failed gate 1, and the final commit has none. |
+| 120,000 rows a second beside 25,000 scores | Met in one run of 35 s, which passed gates 1 and 2. |
+| The usual share of late scores 2 s after a power loss | **Missed.** The first score came 25 s after the loss. From the next second on, 1.5%, 1.6%, 6.7%, 13% and 0.9% were late, against 0 to 2% before. The backlog of a million rows was gone after 7 s. |
+| One machine is no slower | ONE_MACHINE_TEXT |
+
+[The table of phases](where-the-time-goes.md#622ba7d2-and-912be319-side-by-side) has the second pair.
+
+## What stands in the way
+
+1. **The gateways' hosts.** In the three runs of 912be319, the four worst gateways had 83% to 95% of the late scores. On the other, busier set of machines, we put each late score into a bin of 40 ms, and asked whose other scores were slow then.
+   In three runs at 1x, 44% to 71% were late with their gateway's, 24% to 56% with their load machine's, and at most 8% with the whole cluster's. A slow gateway already only forwards, and must still read the request and write the reply, with a stall of its host at each.
+2. **The network's round trips.** On a gateway that forwards nothing, a score is 2.4 ms of waiting for a pass, 6.2 until its hops' median replies and 3.1 until their last ones. The client's own round trip adds about 3. That is 15 ms before any slow host, and 0.6 of it is the servers' computing.
+3. **The packets.** The wait and the last replies can only be bought with more packets, which delay every round trip by as much. Fewer hops or fewer partitions would need servers that hold more than the benchmark allows.

@@ -164,7 +164,18 @@ The first two use 400 servers. The cluster then grows to 1,000 machines, which c
 
 ## Seventh run
 
-ba347910, with 23 one-core load machines. [docs/performance.md](../docs/performance.md#400-servers) has the loads and the faults, and [where-the-time-goes.md](where-the-time-goes.md#after-the-changes) the phases.
+ba347910 ran each load once, from 23 one-core machines. 87 servers, 6 gateways and 10 load machines lost over 10% of their time to their hosts. [docs/performance.md](../docs/performance.md#faults) has the faults, and [where-the-time-goes.md](where-the-time-goes.md#after-the-changes) the phases.
+
+| Load | Seconds | Score p50 / p99, ms | Late; refused | Worst window | Thousand training rows a second | Acknowledgement p99, s | Failed gates |
+|---|---|---|---|---|---|---|---|
+| **1x, with both pauses** | 300 | 23 / 74 | 3.8%; 0 | 6.6% | 40 | 1.6 | 1 |
+| 1x, with 1% of the scores explained | 15 | 24 / 61 | 2.3%; 0 | 2.5% | 40 | 0.84 | 1 |
+| 1x, with hedging clients | 15 | 22 / 66 | 2.0%; 0 | 2.5% | 40 | 0.80 | 1 |
+| 2x | 20 | 36 / 119 | 18%; 0.1% | 18% | 81 | 3.2 | 1, 2 |
+| 4x | 15 | | 15%; 44% | 60% | 51 | | 1, 2 |
+| 400 scores and 160,000 rows a second | 20 | 23 / 107 | 5.8%; 0 | 7.3% | 66 | | 1, 2 |
+
+`verify` passed on the first four rows and on the faults below, together 14 million scores and 24 million training rows, and so did gate 5 on the first row. The last two left batches without an outcome.
 
 - **1x failed gate 1 in all 30 consecutive windows,** with 1.4% to 6.3% of late scores. So we did not run the other two of the three runs.
 - **The hosts of gateways and load machines decide it.** The five gateways with 17% to 23% of steal time had 6.4% to 12% of late scores, and the other eleven 1.1% to 2.7%. The load machines saw 2.2% to 14%.

@@ -132,6 +132,36 @@ A typical score takes 2.9 times its limit, and a step still 12 times. Where the 
   and another 4.5 times the stage's median visits, since a router has links to only three trainers. Even those two were idle for about 40% of the time, because a stage works only during its part of a step, and nothing overlaps the preparation.
   More replicas for the last stage and a cut at a deadline are the next things to measure.
 
+## 622ba7d2 and 912be319 side by side
+
+Two runs of 50 s at 1x, in turn on the same machines ([all runs](late-scores.md#results)). The hosts were quieter than above. A step of 912be319 starts every 400 ms, and one of 622ba7d2 at once, so the steps differ in size.
+
+| | 622ba7d2 | Long tail | 912be319 | Long tail |
+|---|---|---|---|---|
+| **A step: time taken; limit** | **144; 28** for 5,900 rows in 56 passes | | **199; 30** for 16,100 rows in 40 passes | |
+| Rows read | 7 / 11 / 15 | 3 | 5 / 10 / 15 | 5 |
+| Forward, all stages | 40 / 51 / 60 | 8 | 67 / 83 / 97 | 14 |
+| Passes reported | 62 / 75 / 86 | 11 | 91 / 109 / 127 | 18 |
+| Deltas at the members | 94 / 99 / 116 | 17 | 136 / 142 / 166 | 24 |
+| Groups prepared | 109 / 117 / 130 | 14 | 155 / 165 / 188 | 23 |
+| Servers' time, %: computing; sending; disk; steal time; waiting for a message | 10; 15; 0; 3; **73** | | 8; 11; 0; 3; **80** | |
+| Packets a second from all servers; from all controllers | 226,000; 25,000 | | 149,000; 20,000 | |
+| A step's waits for one node | 48 | | 70 | |
+| Of those: steal time; a slower CPU; more work; a controller or none of these | 15; 2; **22**; 9 | | 18; 7; **30**; 15 | |
+
+| A score, in ms | 622ba7d2, typical | Slowest | 912be319, typical | Slowest |
+|---|---|---|---|---|
+| **At the client: time taken; limit** | **17.9; 8** (p50) | **52; 8** (p99) | **16.4; 8** (p50) | **43; 8** (p99) |
+| A bare echo beside it | 2 to 3 | 16 | 2 to 3 | 13 |
+| The traced band, and its share | Under 30: 97% | From 50: 0.29% | Under 30: 99% | From 50: 0.09% |
+| Inside the gateway; forwarded to a peer | 15.2; 41% | 80; 82% | 13.8; 29% | 67; 49% |
+| Otherwise, the median / last reply of stage 0 | 2.4 / 4.0 | 23 / 43 | 2.4 / 3.8 | 18 / 21 |
+| Stage 1 | 2.2 / 3.6 | 22 / 46 | 2.1 / 3.3 | 15 / 19 |
+| Stage 2 | 2.2 / 3.0 | 17 / 19 | 2.1 / 2.8 | 10 / 11 |
+| The three last replies: in transit; in the server's queue; computing | **9.0**; 0.2; 0.9 | **104**; 0.3; 1.8 | **8.5**; 0.3; 0.6 | **48**; 0.2; 0.9 |
+
+A typical score takes twice its limit, and a step 6.6 times. Three quarters of the late scores were not late inside their gateway. [Late scores](late-scores.md#what-stands-in-the-way) says what stands in the way.
+
 ## What the measurements cannot show
 
 - The shares of CPU time cover the whole run, with scores, and not only each step's first 90%. Steps ran without a gap, and their two long tails are 27% of a step at 1x. So even if no work fell into the tails, servers
