@@ -49,7 +49,7 @@ def wait_until(condition, description, timeout_seconds=TIMEOUT_SECONDS):
     while True:
         try:
             result = condition()
-        except (ConnectionError, ssl.SSLEOFError, TimeoutError) as error:
+        except (ConnectionError, ssl.SSLEOFError, ssl.SSLZeroReturnError, TimeoutError) as error:
             result = error
         else:
             if result:
