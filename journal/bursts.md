@@ -91,6 +91,27 @@ A simulated load of 11,700 rows a second shows that in both builds: 48% of two s
 At 1x on 398 simulated servers, with a paused server and a paused coordinator, 0.0% of the scores were refused with `--noise noisy`, `wakeups` and `noisy-gateways` (seeds 7301 and 7302).
 `RefusesNoBurstOfScores` passed with 36 fresh seeds. Of 8,800 fresh cases of the queue model, 5 failed, and 6 before.
 
+### On an otherwise idle machine
+
+912be319 ran three cases with the default options on 32 cores, three overloads each. `verify` passed after each case.
+
+| Clients | On time, % of the passing rate | Answered within 100 ms, % | Afterwards | Passed |
+|---|---|---|---|---|
+| Pipelined | 139, 132, 136 | 100 | The usual latency | 3 of 3 |
+| On a timer of 40 ms | Over 80, 124, 81 | 100 | About the usual latency | 3 of 3 |
+| **Poisson, without pipelining** | 0 in the last two; the first figure was not kept | 2.5, 0.5, 1.1 | 2 to 4 s later, 96% still failed, with a p50 of 2 to 4 s | **0 of 3** |
+
+The Poisson case then alternated with 622ba7d2, with one overload each. One node, probably the gateway, used 88% to 100% of a core in each, and no client over 25%. So the cluster is the cause, which was not traced.
+
+| Build | Passing rate | On time, % | Within 100 ms, % | Failed 2 to 4 s later, % | The cores' wait for their host, s |
+|---|---|---|---|---|---|
+| 622ba7d2 | 14,642 | 1 | 18 | 3 | 2 |
+| 912be319 | 11,473 | 1 | 8 | 14 | 40 |
+| 622ba7d2 | 11,473 | 99 | 52 | 0 | 11 |
+| 912be319 | 11,473 | 1 | 4 | 95 | 56 |
+
+Both builds fail, and **912be319 may be worse**. Its host was more contended in these two runs, but not in the three above. No fix was tried.
+
 ## Limits
 
 - While lost capacity is still taken for a failover, the queue grows until nearly every score with a short timeout expires, although most could be served (`ScoresWithAShortTimeoutAllExpireWhileCapacityIsLost`).

@@ -112,7 +112,7 @@ With 130,000 rows a second, version reads took 13 to 15 ms instead of 5 for 20 m
 ## Results
 
 One set of machines ran all of these in this order, with 16 gateways and 5 controllers of three cores, and 16 load machines. Each change of build stopped one cluster and started the other. Runs took 50 s after 5 s of warm-up, without pauses, unless stated.
-The echo sent 1 kB from the same load machines to the same gateway hosts, 1,600 times a second. No score was refused. VERIFY_TEXT
+The echo sent 1 kB from the same load machines to the same gateway hosts, 1,600 times a second. No score was refused. `verify` passed on every run.
 
 | Build | Score p50 / p99, ms | Late, % | Worst window, % | Acknowledgement p99, s | Echo p99, ms | Late echoes, % |
 |---|---|---|---|---|---|---|
@@ -142,7 +142,7 @@ Three runs of 912be319 among those of 622ba7d2 never began. Our script had empti
 | Three passing runs of five minutes | **Missed.** The only one failed gate 1, and the final commit has none. |
 | 120,000 rows a second beside 25,000 scores | Met in one run of 35 s, which passed gates 1 and 2. |
 | The usual share of late scores 2 s after a power loss | **Missed.** The first score came 25 s after the loss. From the next second on, 1.5%, 1.6%, 6.7%, 13% and 0.9% were late, against 0 to 2% before. The backlog of a million rows was gone after 7 s. |
-| One machine is no slower | ONE_MACHINE_TEXT |
+| One machine is no slower | Within the noise. At 1.25x for 40 s with both pauses, in turn with 622ba7d2, the p99 was 32, 49 and 27 ms against 35, 35 and 36. The second run failed gate 1 with 2.7%, on the most contended host of the six. e55e6e7d had 26, 32 and 32 against 36, 33 and 27. `verify` passed on all. |
 
 [The table of phases](where-the-time-goes.md#622ba7d2-and-912be319-side-by-side) has the second pair.
 
