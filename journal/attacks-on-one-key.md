@@ -52,6 +52,7 @@ One run each, after 10,000 rows with 1.3% fraud. The model had 47 false declines
 | Batches of 5 + 2 | After 30 chargebacks, as before | 71 |
 
 So a late backlog of one key is now learned, and raises all scores until other rows follow. It has the same rows as an attacked partition, and complete traffic comes first.
+[Such steps now keep the base rate](bug-key-attack-raises-base-rate.md), and [the shared value must be rare](bug-frequent-value-exempts-backlog.md).
 
 `bench/ingest/measure_ingest.py --rows 1000000 --partitions 100 --discard`, alternately on three cores of an overloaded machine, took 9.2, 9.7 and 8.5 s of CPU time before, and 11.1, 9.6 and 13.7 s with 8 turns.
 With 4 turns, a second series gave 11.0, 11.0 and 11.5 s before, and 9.4, 10.1 and 13.1 s after, which is within the noise.

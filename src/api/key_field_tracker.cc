@@ -33,6 +33,13 @@ constexpr size_t kMaxTotalKeyCount = 8;
 constexpr size_t kKeyExpiryRowCount = 1000;
 constexpr size_t kMaxProducerCount = 4096;  // Bounds the memory of the histories.
 
+bool SharesValue(std::span<const std::span<const uint32_t>> rows, uint32_t bit_index,
+                 uint32_t value) {
+  const auto count = std::ranges::count(rows, value, [&](auto row) { return row[bit_index]; });
+  return rows.size() >= kMinSharedRowCount &&
+         static_cast<double>(count) >= kMinSharedShare * static_cast<double>(rows.size());
+}
+
 }  // namespace
 
 bool KeyFieldTracker::KeyHistory::AdmitsKey(uint32_t bit_index, uint32_t value,
@@ -54,8 +61,10 @@ void KeyFieldTracker::KeyHistory::AddOrdinaryRows(size_t row_count) {
 }
 
 KeyFieldTracker::KeyFieldTracker(const model::FeatureEncoder& encoder,
-                                 const model::ModelSettings& settings)
-    : rare_label_(settings.guards.feed_limit.label ? 1 : 0),
+                                 const model::ModelSettings& settings,
+                                 runtime::ValueFrequencies* common_values)
+    : rare_label_(settings.guards.feed_limit.label),
+      common_values_(common_values),
       bit_indices_(encoder.fields().size(), UINT32_MAX) {
   if (!settings.features) return;
   for (const std::string& name : model::ListFieldsByAge(*settings.features)) {
@@ -69,21 +78,28 @@ KeyFieldTracker::KeyFieldTracker(const model::FeatureEncoder& encoder,
 
 void KeyFieldTracker::Reset() { values_.assign(bit_count_, 0); }
 
-uint64_t KeyFieldTracker::FindDiverseFields(std::string_view labels) const {
-  std::array<size_t, kSampleRowCount> row_indices{};
-  size_t row_count = 0;
-  for (size_t index = 0; index < labels.size() && row_count < kSampleRowCount; ++index) {
-    if (labels[index] != rare_label_) row_indices[row_count++] = index;
+std::vector<std::span<const uint32_t>> KeyFieldTracker::ListRows(std::string_view labels,
+                                                                 bool label,
+                                                                 size_t max_row_count) const {
+  std::vector<std::span<const uint32_t>> rows;
+  for (size_t index = 0; index < labels.size() && rows.size() < max_row_count; ++index) {
+    if ((labels[index] != 0) == label) {
+      rows.push_back(std::span(values_).subspan(index * bit_count_, bit_count_));
+    }
   }
-  if (row_count < kSampleRowCount) return 0;
+  return rows;
+}
+
+uint64_t KeyFieldTracker::FindDiverseFields(std::string_view labels) const {
+  const auto rows = ListRows(labels, !rare_label_, kSampleRowCount);
+  if (rows.size() < kSampleRowCount) return 0;
   uint64_t mask = 0;
   for (uint32_t bit_index = 0; bit_index < bit_count_; ++bit_index) {
     std::array<uint8_t, kBucketCount> bucket_row_counts{};
     size_t used_count = 0;
     uint8_t max_row_count = 0;
-    for (const size_t index : row_indices) {
-      const uint8_t count =
-          ++bucket_row_counts[values_[index * bit_count_ + bit_index] % kBucketCount];
+    for (const auto row : rows) {
+      const uint8_t count = ++bucket_row_counts[row[bit_index] % kBucketCount];
       used_count += count == 1 ? 1 : 0;
       max_row_count = std::max(max_row_count, count);
     }
@@ -96,8 +112,12 @@ uint64_t KeyFieldTracker::FindDiverseFields(std::string_view labels) const {
 
 uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, std::string_view producer_id,
                                            uint64_t sequence) {
+  if (common_values_ == nullptr) return 0;
   const uint64_t producer_hash = HashBytes(producer_id);
-  if (2 * static_cast<size_t>(std::ranges::count(labels, rare_label_)) <= labels.size()) {
+  auto rows = ListRows(labels, rare_label_, labels.size());
+  const auto common_rows = ListRows(labels, !rare_label_, kSampleRowCount);
+  if (2 * rows.size() <= labels.size()) {
+    common_values_->AddRows(common_rows);
     total_history_.AddOrdinaryRows(labels.size());
     if (const auto entry = producer_histories_.find(producer_hash);
         entry != producer_histories_.end()) {
@@ -106,12 +126,6 @@ uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, std::string_
     return 0;
   }
   const uint64_t batch_id = HashBytes(producer_id, sequence);
-  std::vector<std::span<const uint32_t>> rows;
-  for (size_t index = 0; index < labels.size(); ++index) {
-    if (labels[index] == rare_label_) {
-      rows.push_back(std::span(values_).subspan(index * bit_count_, bit_count_));
-    }
-  }
   if (std::ranges::count(recent_rows_, batch_id, &RecentRow::batch_id) == 0) {
     for (const auto row : std::span(rows).last(std::min(rows.size(), kMinSharedRowCount))) {
       recent_rows_.push_front({batch_id, {row.begin(), row.end()}});
@@ -132,9 +146,10 @@ uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, std::string_
     // A value of most rows is their median.
     const auto median = values.begin() + std::ssize(values) / 2;
     std::ranges::nth_element(values, median);
-    const bool is_shared =
-        *median != 0 && static_cast<double>(std::ranges::count(values, *median)) >=
-                            kMinSharedShare * static_cast<double>(rows.size());
+    // A value that the batch's other rows share too does not tell the labels apart.
+    const bool is_shared = *median != 0 && SharesValue(rows, bit_index, *median) &&
+                           !SharesValue(common_rows, bit_index, *median) &&
+                           common_values_->IsRare(bit_index, *median);
     const auto confirms_value = [&](const RecentRow& row) {
       return row.batch_id != batch_id && row.values[bit_index] == *median;
     };

@@ -4,12 +4,14 @@
 
 #include <cstdint>
 #include <deque>
+#include <span>
 #include <string_view>
 #include <unordered_map>
 #include <utility>
 #include <vector>
 
 #include "model/features.h"
+#include "runtime/value_frequencies.h"
 
 namespace neurocut::api {
 
@@ -17,7 +19,10 @@ namespace neurocut::api {
 // no other field's bit. Only the first 63 have one. Not thread-safe.
 class KeyFieldTracker {
  public:
-  KeyFieldTracker(const model::FeatureEncoder& encoder, const model::ModelSettings& settings);
+  // `common_values` is shared by a gateway's parsers, and must outlive this object. If it is null,
+  // no field is shared.
+  KeyFieldTracker(const model::FeatureEncoder& encoder, const model::ModelSettings& settings,
+                  runtime::ValueFrequencies* common_values);
 
   void Reset();
   // `hash` identifies the value of `field` in the present row.
@@ -31,11 +36,11 @@ class KeyFieldTracker {
   // `labels` has one byte, 0 or 1, for each finished row.
   // The fields in which the rows of the common label have many values, of which none is frequent.
   uint64_t FindDiverseFields(std::string_view labels) const;
-  // The fields in which nearly all rows of the rarer label have one value. It is 0 unless those
-  // are most of the rows. A slow stream has too few in one batch, so the last ones of earlier such
-  // batches count too. A resend is no further evidence. A backlog that is grouped by key has one
-  // value in each batch too, so only the first few values of a field count, until ordinary batches
-  // have followed.
+  // The fields in which nearly all rows of the rarer label have one value, which is rare among the
+  // common label's rows. It is 0 unless the former are most of the rows. A slow stream has too few
+  // in one batch, so the last ones of earlier such batches count too. A resend is no further
+  // evidence. A backlog that is grouped by key has one value in each batch too, so only the first
+  // few values of a field count, until ordinary batches have followed.
   uint64_t FindSharedFields(std::string_view labels, std::string_view producer_id,
                             uint64_t sequence);
 
@@ -59,7 +64,12 @@ class KeyFieldTracker {
     std::vector<uint32_t> values;
   };
 
-  const char rare_label_;
+  // Returns the values of the first `max_row_count` rows with `label`.
+  std::vector<std::span<const uint32_t>> ListRows(std::string_view labels, bool label,
+                                                  size_t max_row_count) const;
+
+  const bool rare_label_;
+  runtime::ValueFrequencies* const common_values_;
   std::vector<uint32_t> bit_indices_;  // By Field::index. UINT32_MAX for a field without a bit.
   uint32_t bit_count_ = 0;
   // bit_count_ for each finished row, and for the present one. 0 stands for an absent value.

@@ -23,7 +23,7 @@ RequestBuilder::RequestBuilder(const model::ModelSettings& settings,
       traffic_(traffic),
       present_counts_(encoder_.fields().size()),
       required_fields_(encoder_, settings.guards.required_fields),
-      key_fields_(encoder_, settings) {
+      key_fields_(encoder_, settings, traffic == nullptr ? nullptr : &traffic->common_values()) {
   if (!has_features_ || settings.features->added.empty()) return;
   for (const std::string& name : model::ListFieldsByAge(*settings.features)) {
     indices_by_age_.push_back(encoder_.FindField(name)->index);

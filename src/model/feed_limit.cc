@@ -97,7 +97,9 @@ void FeedBalance::AddRows(const FeedLimit& limit, LabelRowCounts row_counts, boo
     longest_run_rows /= 1 + common_rows / (kRunHalvingRuns * longest_run_rows);
   }
   if (limit.burst_rows == 0) {
-    *this = {.longest_run_rows = longest_run_rows, .key_field_mask = key_field_mask};
+    *this = {.longest_run_rows = longest_run_rows,
+             .key_field_mask = key_field_mask,
+             .key_surplus_rows = key_surplus_rows};
     return;
   }
   const double usual_rows = limit.GetUsualOdds() * common_rows;

@@ -89,8 +89,9 @@ uint64_t AppliedProducer::GetMinVersion(uint64_t sequence) const {
 void AppliedProducer::AddBatch(const wire::Batch& batch, uint64_t version,
                                uint64_t last_rollback_version,
                                const RollbackBoundaries* boundaries) {
-  if (sequences_.empty() || (batch.has_last_sequence() && !batch.producer_metadata().empty() &&
-                             batch.sequence() > sequences_.ranges().back().last)) {
+  if (sequences_.empty() || batch.has_previous_metadata() ||
+      (batch.has_last_sequence() && !batch.producer_metadata().empty() &&
+       batch.sequence() > sequences_.ranges().back().last)) {
     metadata_ = batch.producer_metadata();
   }
   const bool is_new_version = version > GetLastVersion();

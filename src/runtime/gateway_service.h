@@ -102,6 +102,9 @@ struct TrainRequest {
   std::optional<uint64_t> row_hash;
   uint64_t diverse_field_mask = 0;
   uint64_t shared_field_mask = 0;  // See api/key_field_tracker.h.
+  // See wire::Batch.
+  std::optional<std::string> previous_metadata;
+  std::string unless_claimed_by;
 };
 
 struct TrainReply {

@@ -100,7 +100,8 @@ model::FeedBalance ReadFeedBalance(const wire::FeedBalance& message) {
           .weighed_rows = message.weighed_rows(),
           .mean_weight = message.mean_weight(),
           .max_weight = message.max_weight(),
-          .key_field_mask = message.key_field_mask()};
+          .key_field_mask = message.key_field_mask(),
+          .key_surplus_rows = message.key_surplus_rows()};
 }
 
 void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance) {
@@ -115,6 +116,7 @@ void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance) {
   message.set_mean_weight(balance.mean_weight);
   message.set_max_weight(balance.max_weight);
   message.set_key_field_mask(balance.key_field_mask);
+  message.set_key_surplus_rows(balance.key_surplus_rows);
 }
 
 model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message) {

@@ -350,6 +350,8 @@ wire::Batch CopyWithoutRows(const wire::Batch& batch) {
   header.set_sequence(batch.sequence());
   if (batch.has_last_sequence()) header.set_last_sequence(batch.last_sequence());
   if (batch.has_no_rollback_after()) header.set_no_rollback_after(batch.no_rollback_after());
+  if (batch.has_previous_metadata()) header.set_previous_metadata(batch.previous_metadata());
+  if (!batch.unless_claimed_by().empty()) header.set_unless_claimed_by(batch.unless_claimed_by());
   header.set_content_hash(batch.content_hash());
   header.set_only_if_first(batch.only_if_first());
   if (!batch.producer_metadata().empty()) header.set_producer_metadata(batch.producer_metadata());

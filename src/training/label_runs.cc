@@ -6,12 +6,17 @@
 
 #include "model/feed_rows.h"
 #include "model/sample_weights.h"
+#include "runtime/cluster_version.h"
+#include "runtime/gateway_service.h"
 #include "runtime/guards.h"
 
 namespace neurocut::training {
 namespace {
 
 constexpr double kMaxFileSurplusShare = 0.75;  // Of FeedLimit::burst_rows.
+// A wave within the feed limit seldom reaches the first, and a few other rows repay the second.
+constexpr double kKeyAttackSurplusRows = model::kMinFeedBurstRows;
+constexpr double kMaxKeySurplusRows = 2 * kKeyAttackSurplusRows;
 
 struct LabelSums {
   uint64_t row_count = 0;
@@ -127,6 +132,12 @@ void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
       feed_limit_.label ? runs.max_positive_weight() : runs.max_negative_weight());
   feed_balance_.AddRows(feed_limit_, row_counts, is_exempt);
   feed_balance_.key_field_mask |= runs.diverse_field_mask();
+  if (const double surplus_rows = feed_limit_.CountSurplusRows(row_counts);
+      surplus_rows < 0 || (is_exempt && !runs.is_complete())) {
+    added_key_surplus_rows_ += surplus_rows;
+    feed_balance_.key_surplus_rows =
+        std::clamp(feed_balance_.key_surplus_rows + surplus_rows, 0.0, kMaxKeySurplusRows);
+  }
   // A file's wave may be of any size. Like a refused backlog, it must leave room for live frauds.
   if (batch.header.has_file_rows()) {
     const auto burst_rows =
@@ -137,6 +148,12 @@ void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
   run_ = runs.has_last_run() ? runtime::ReadLabelRun(runs.last_run()) : joined_run;
   // Other producers must not be refused for a run that is known to be real.
   if (is_exempt) run_ = {};
+}
+
+bool LabelRunAdmission::IsKeyAttackStep() const {
+  const bool has_limit = feed_limit_.burst_rows != 0 || limits_[feed_limit_.label] != 0;
+  return has_limit && added_key_surplus_rows_ > 0 &&
+         feed_balance_.key_surplus_rows > kKeyAttackSurplusRows;
 }
 
 std::vector<size_t> LabelRunAdmission::FindExcessBatches(
@@ -216,6 +233,21 @@ Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
       model::kLabelNames[rare_label], model::kLabelNames[!rare_label], run.row_count,
       static_cast<double>(run.row_count) * feed_limit_.GetUsualOdds(), ComputeMaxCommonRun(batch),
       kDeclarationAdvice);
+}
+
+bool ShouldKeepBaseRate(const model::ModelSettings& settings, const wire::Record& base,
+                        std::span<const LoggedBatch> batches) {
+  if (!settings.has_base_rate_bias ||
+      runtime::GetClusterVersion(base) < runtime::kClusterVersion5) {
+    return false;
+  }
+  LabelRunAdmission admission(settings, base);
+  for (const LoggedBatch& batch : batches) {
+    // `verify` recomputes the steps of `bench` from their rows, which do not determine the flag.
+    if (batch.header.producer_id().starts_with(runtime::kBenchProducerPrefix)) return false;
+    admission.AddBatch(batch);
+  }
+  return admission.IsKeyAttackStep();
 }
 
 }  // namespace neurocut::training

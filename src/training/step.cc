@@ -92,9 +92,10 @@ Status FillRecord(const model::ModelSettings& settings, const wire::Record& base
   const auto update_parameters = [&](const model::ModelSettings& step_settings) {
     return model::UpdateGlobalParameters(step_settings, base_parameters, result.summary.totals);
   };
-  const model::GlobalParameters parameters =
+  model::GlobalParameters parameters =
       base.has_rates() ? update_parameters(runtime::ReplaceRates(settings, base.rates()))
                        : update_parameters(settings);
+  if (record.keeps_base_rate()) parameters.output_bias = base_parameters.output_bias;
   runtime::SetGlobalParameters(record, parameters);
   record.set_digest(result.digest + model::ComputeDigest(parameters));
   record.set_applied_rows(base.applied_rows() + result.summary.totals.row_count);

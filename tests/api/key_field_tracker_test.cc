@@ -14,9 +14,13 @@ namespace {
 constexpr uint64_t kCustomerBit = 1;
 constexpr uint64_t kTerminalBit = 2;
 
+using TerminalSource = std::function<std::string(size_t)>;
+
+std::string GetDistinctTerminal(size_t index) { return fmt::format("usual{}", index); }
+
 // The first `fraud_count` rows are frauds. Each row has a customer of its own.
-runtime::TrainRequest ParseRows(size_t row_count, size_t fraud_count,
-                                const std::function<std::string(size_t)>& get_terminal,
+runtime::TrainRequest ParseRows(runtime::TrafficCounters& traffic, size_t row_count,
+                                size_t fraud_count, const TerminalSource& get_terminal,
                                 const model::ModelSettings& settings = MakeTestSettings()) {
   std::string rows;
   std::string labels;
@@ -28,7 +32,16 @@ runtime::TrainRequest ParseRows(size_t row_count, size_t fraud_count,
   }
   std::string body = fmt::format(
       R"({{"producer_id":"p","sequence":0,"transactions":[{}],"labels":[{}]}})", rows, labels);
-  return JsonRequestParser::Create(settings)->ParseTrainRequest(body).value();
+  return JsonRequestParser::Create(settings, &traffic)->ParseTrainRequest(body).value();
+}
+
+// The same at a gateway that has seen an ordinary batch.
+runtime::TrainRequest ParseRows(size_t row_count, size_t fraud_count,
+                                const TerminalSource& get_terminal,
+                                const model::ModelSettings& settings = MakeTestSettings()) {
+  runtime::TrafficCounters traffic(settings);
+  ParseRows(traffic, 48, 0, GetDistinctTerminal, settings);
+  return ParseRows(traffic, row_count, fraud_count, get_terminal, settings);
 }
 
 TEST(KeyFieldTrackerTest, FieldIsDiverseWithManyValuesAndNoFrequentOne) {
@@ -57,8 +70,29 @@ TEST(KeyFieldTrackerTest, FieldIsSharedIfNearlyAllFraudsHaveOneValue) {
   EXPECT_EQ(ParseRows(100, 100, share_value(100, "")).shared_field_mask, 0);
 }
 
+TEST(KeyFieldTrackerTest, SharedValueMustBeRareAmongGoodRows) {
+  runtime::TrafficCounters traffic(MakeTestSettings());
+  const auto parse_frauds = [&](const std::string& terminal, size_t good_row_count = 0) {
+    return ParseRows(traffic, 100 + good_row_count, 100, [&](size_t) { return terminal; })
+        .shared_field_mask;
+  };
+  const auto parse_good_rows = [&](int batch_count, const TerminalSource& get_terminal) {
+    for (int index = 0; index < batch_count; ++index) ParseRows(traffic, 48, 0, get_terminal);
+  };
+  EXPECT_EQ(parse_frauds("attacked"), 0);  // No good row has been seen.
+  parse_good_rows(100, [](size_t) { return "frequent"; });
+  parse_good_rows(200, GetDistinctTerminal);
+  EXPECT_EQ(parse_frauds("frequent"), 0);
+  EXPECT_EQ(parse_frauds("attacked"), kTerminalBit);
+  EXPECT_EQ(parse_frauds("attacked", /*good_row_count=*/10), 0);
+  parse_good_rows(5, [](size_t) { return "today"; });
+  EXPECT_EQ(parse_frauds("today"), 0);
+}
+
 TEST(KeyFieldTrackerTest, FraudsOfEarlierSmallBatchesCountButResendsDoNot) {
-  const auto parser = JsonRequestParser::Create(MakeTestSettings());
+  runtime::TrafficCounters traffic(MakeTestSettings());
+  ParseRows(traffic, 48, 0, GetDistinctTerminal);
+  const auto parser = JsonRequestParser::Create(MakeTestSettings(), &traffic);
   const auto parse_row = [&](int sequence, std::string_view terminal, bool label = true) {
     std::string body = fmt::format(R"({{"producer_id":"p","sequence":{0},"labels":[{2:d}],)"
                                    R"("transactions":[{{"customer":"c{0}","terminal":"{1}"}}]}})",
@@ -72,7 +106,9 @@ TEST(KeyFieldTrackerTest, FraudsOfEarlierSmallBatchesCountButResendsDoNot) {
 }
 
 TEST(KeyFieldTrackerTest, OnlyFewKeysAreSharedUntilOrdinaryRowsFollow) {
-  const auto parser = JsonRequestParser::Create(MakeTestSettings());
+  runtime::TrafficCounters traffic(MakeTestSettings());
+  ParseRows(traffic, 48, 0, GetDistinctTerminal);
+  const auto parser = JsonRequestParser::Create(MakeTestSettings(), &traffic);
   int sequence = 0;
   const auto parse_batch = [&](int producer, int terminal, bool label = true) {
     std::string body =

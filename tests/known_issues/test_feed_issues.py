@@ -5,7 +5,6 @@ import random
 import pytest
 from harness.feed_traffic import (
     add_times,
-    add_wave,
     count_false_declines,
     find_refusal,
     generate_backlog,
@@ -74,16 +73,6 @@ def test_first_batches_of_a_backlog_do_not_raise_false_declines(trained_cluster,
     assert find_refusal(gateway, "disputes", rows, 7) is not None
     later_count = count_false_declines(gateway, probe_rows)
     check_promise(later_count < 1.2 * earlier_count, f"{earlier_count} became {later_count}")
-
-
-def test_backlog_of_one_terminal_does_not_multiply_false_declines(trained_cluster, generator):
-    gateway, probe_rows = trained_cluster.get_gateway(), generate_rows(generator, 5000)
-    earlier_count = count_false_declines(gateway, probe_rows)
-    rows = generate_rows(generator, 1000)
-    add_wave(generator, rows, 0.9)
-    find_refusal(gateway, "disputes", rows, 100)
-    later_count = count_false_declines(gateway, probe_rows)
-    check_promise(later_count < 3 * earlier_count, f"{earlier_count} became {later_count}")
 
 
 def test_wave_of_70_percent_on_many_keys_is_learned(trained_cluster, generator):

@@ -1,5 +1,6 @@
 """The feed limit tells attack waves from backlogs by weights, times and declarations."""
 
+import csv
 import random
 
 import pytest
@@ -11,6 +12,7 @@ from harness.feed_traffic import (
     generate_backlog,
     generate_rows,
     generate_wave_rows,
+    list_transactions,
     run_queue_consumers,
     start_trained_cluster,
     write_rows,
@@ -109,6 +111,52 @@ def test_attack_on_one_terminal_passes_at_any_share_but_a_backlog_of_one_channel
     backlog = [row | {"channel": "web"} for row in generate_backlog(generator)]
     assert find_refusal(gateway, "disputes", backlog, 100).startswith("at row 0,")
     assert find_refusal(gateway, "disputes", backlog[:100], 1) is not None
+
+
+def test_backlog_of_one_terminal_does_not_multiply_false_declines(
+    start_cluster, tmp_path, generator
+):
+    """The same rows are an attack, so they must be learned, also by a replay and an archive."""
+    history = generate_rows(generator, HISTORY_ROW_COUNT)
+    cluster = start_trained_cluster(start_cluster, tmp_path, history)
+    cluster.run_client("archive", tmp_path / "archive")
+    gateway, probe_rows = cluster.get_gateway(), generate_rows(generator, 5000)
+    earlier_count = count_false_declines(gateway, probe_rows)
+    rows = generate_rows(generator, 1000)
+    add_wave(generator, rows, 0.9)
+    assert find_refusal(gateway, "disputes", rows, 100) is None
+    assert count_false_declines(gateway, probe_rows) < 3 * earlier_count
+    transactions = list_transactions(row for row in rows if row["terminal"] == "t499")
+    reply = gateway.score_rows(transactions[:50])
+    assert min(reply["scores"]) > 0.5
+
+    cluster.run_client("archive", tmp_path / "archive")
+    path = write_rows(tmp_path / "attack.jsonl", transactions[:50])
+    result = run_neurocut("score", path, archive=tmp_path / "archive", at_version=reply["version"])
+    scores = [float(row["score"]) for row in csv.DictReader(result.stdout.splitlines())]
+    assert scores == pytest.approx(reply["scores"], rel=1e-6)
+    state = gateway.get_model_state()
+    cluster.kill_all_processes()
+    cluster.start()
+    assert cluster.get_gateway().get_model_state() == state
+
+
+def test_backlog_with_the_usual_value_of_a_once_diverse_field_is_refused(
+    start_cluster, tmp_path, generator
+):
+    """Each of 100 payments has a channel of its own, and all other rows have the channel "web"."""
+
+    def set_usual_channel(rows):
+        return [row | {"channel": "web"} for row in rows]
+
+    history = set_usual_channel(generate_rows(generator, HISTORY_ROW_COUNT))
+    history[0]["channel"] = "app"  # A draft omits a constant field.
+    gateway = start_trained_cluster(start_cluster, tmp_path, history).get_gateway()
+    rows = [row | {"channel": f"c{n}"} for n, row in enumerate(generate_rows(generator, 100))]
+    assert find_refusal(gateway, "partners", rows, 100) is None
+    backlog = set_usual_channel(generate_backlog(generator))
+    for rows in backlog, [row for row in backlog if row["fraud"]]:
+        assert find_refusal(gateway, "disputes", rows, 100).startswith("at row 0,")
 
 
 def test_backlog_with_one_batch_for_each_terminal_is_refused(start_cluster, tmp_path, generator):

@@ -181,6 +181,42 @@ TEST_P(FeedLimitTest, DeclaredRowsPassAndCauseNoRefusalOfOthers) {
   }
 }
 
+TEST(KeyAttackTest, OnlyALastingAttackWithoutOtherRowsKeepsTheBaseRate) {
+  model::ModelSettings settings{.has_base_rate_bias = true};
+  settings.guards.feed_limit = kLimit;
+  wire::Record base;
+  base.set_cluster_version(runtime::kClusterVersion5);
+  base.mutable_feed_balance()->set_key_field_mask(1);
+  const auto make_attack = [](size_t fraud_count) {
+    LoggedBatch batch = MakeBatch(0, fraud_count);
+    batch.label_runs.set_shared_field_mask(1);
+    return batch;
+  };
+  const auto commit_step = [&](const std::vector<LoggedBatch>& batches) {
+    const bool keeps_base_rate = ShouldKeepBaseRate(settings, base, batches);
+    LabelRunAdmission admission(settings, base);
+    for (const LoggedBatch& batch : batches) admission.AddBatch(batch);
+    runtime::SetFeedBalance(base, admission.feed_balance());
+    return keeps_base_rate;
+  };
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_FALSE(commit_step({make_attack(5)}));
+    EXPECT_FALSE(commit_step({MakeBatch(5, 0)}));
+  }
+  for (int count = 1; count <= 30; ++count) EXPECT_EQ(commit_step({make_attack(1)}), count > 20);
+  EXPECT_FALSE(commit_step({MakeBatch(300, 3), make_attack(100)}));
+  EXPECT_TRUE(commit_step({MakeBatch(30, 0), make_attack(100)}));
+
+  LoggedBatch declared = make_attack(100);
+  declared.label_runs.set_is_complete(true);
+  EXPECT_FALSE(commit_step({declared}));
+  LoggedBatch benchmark = make_attack(100);
+  benchmark.header.set_producer_id("bench-0");
+  EXPECT_FALSE(commit_step({benchmark}));
+  base.set_cluster_version(runtime::kFirstClusterVersion);
+  EXPECT_FALSE(commit_step({make_attack(100)}));
+}
+
 wire::Record MakeTrainedRecord(double base_rate, double row_count) {
   wire::Record record;
   record.set_output_bias(static_cast<float>(std::log(base_rate / (1 - base_rate))));

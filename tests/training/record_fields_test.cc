@@ -49,6 +49,8 @@ const Names kClusterFields = {"epoch",
                               "configuration_number",
                               "cluster_version",
                               "label_weights",
+                              "keeps_base_rate",
+                              "has_unverified_steps",
                               "rollback_candidates"};
 
 Names ListPresentFields(const wire::Record& record) {
