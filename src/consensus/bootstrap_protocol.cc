@@ -28,6 +28,11 @@ constexpr Duration kMinHostTimeout = 2s;
 constexpr Duration kReconfigurationDelay = 1s;
 // While a cold start waits, a damaged disk is read again, because a read error may be transient.
 constexpr Duration kRereadInterval = 2 * kBareMajorityDelay;  // A read restarts that delay.
+// How long an exiting controller waits for its disk and for the receiver of its handover.
+constexpr Duration kHandoverTimeout = 3s;
+
+// With five, a majority needs two controllers that stayed up, and only one has the handover.
+constexpr uint32_t kHandoverControllerCount = 3;
 
 bool IsPresent(const gate::Report* report) { return report != nullptr; }
 
@@ -85,15 +90,23 @@ void BootstrapProtocol::HandleReport(uint32_t controller_index, gate::Report rep
                                     peer.round_trip_time * 9 / 8 + 1ms);
   }
   // Answers a new peer at once, which completes the round trip sooner.
-  if (!peer.report || (!was_reachable && now - peer.echoed_time < kReportLifetime)) {
+  if (!peer.report || (!was_reachable && now - peer.echoed_time < kReportLifetime) ||
+      (report.is_exiting() && !own_handover_)) {
     next_report_time_ = now;
   }
+  if (report.has_handover() && IsCurrentVoter(&report_)) peer.handover = report.handover();
   peer.report = std::move(report);
   peer.arrival_time = now;
 }
 
 void BootstrapProtocol::HandleStopped(gate::DiskState disk) {
   is_host_busy_ = false;
+  if (own_handover_) {
+    own_handover_->is_possible &= disk.has_copy();
+    disk.mutable_copy()->mutable_value()->clear_content();
+    own_handover_->disk = std::move(disk);
+    return;
+  }
   report_.set_phase(gate::STOPPED);
   report_.set_token(random_.DrawBits() | 1);
   *report_.mutable_disk() = std::move(disk);
@@ -102,6 +115,12 @@ void BootstrapProtocol::HandleStopped(gate::DiskState disk) {
 void BootstrapProtocol::HandleStarted() { is_host_busy_ = false; }
 
 void BootstrapProtocol::HandleFailure(TimePoint now) {
+  if (own_handover_) {
+    own_handover_->is_possible = false;
+    return;
+  }
+  // The disk may change while no member runs on it.
+  DropHandovers();
   backoff_ =
       report_.is_serving() ? Duration(0) : std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
   backoff_end_time_ = now + backoff_;
@@ -125,14 +144,89 @@ void BootstrapProtocol::HandleMemberStatus(const MemberStatus& status) {
   if (status.admission) *report_.mutable_admission() = *status.admission;
 }
 
+void BootstrapProtocol::BeginHandover(TimePoint now) {
+  NEUROCUT_CHECK(!own_handover_);
+  own_handover_.emplace().start_time = now;
+  // Only the disk of a member that has run until now is known to be current.
+  if (options_.controller_count != kHandoverControllerCount || is_host_busy_ ||
+      !IsCurrentVoter(&report_)) {
+    return;
+  }
+  own_handover_->is_possible = true;
+  StopMember(promised_ballot());
+  report_.set_is_exiting(true);
+}
+
+bool BootstrapProtocol::IsHandoverFinished(TimePoint now) const {
+  if (!own_handover_) return false;
+  if (!own_handover_->is_possible || now - own_handover_->start_time >= kHandoverTimeout) {
+    return true;
+  }
+  const ReportList reports = ListReports(now);
+  if (const std::optional<uint32_t> index = own_handover_->receiver_index) {
+    return peers_[*index].echoed_time >= own_handover_->send_time ||
+           !IsCurrentVoter(reports[*index]);
+  }
+  return std::ranges::none_of(reports, [this](auto* report) { return IsCurrentVoter(report); });
+}
+
+// A failed controller counts as reachable for kReportLifetime, so the receiver must have answered.
+void BootstrapProtocol::ChooseHandoverReceiver(TimePoint now) {
+  OwnHandover& handover = *own_handover_;
+  if (!handover.is_possible || !handover.disk || handover.receiver_index) return;
+  const ReportList reports = ListReports(now);
+  TimePoint latest_echo_time = handover.start_time;
+  for (uint32_t index = 0; index < reports.size(); ++index) {
+    if (!IsCurrentVoter(reports[index]) || peers_[index].echoed_time < latest_echo_time) continue;
+    latest_echo_time = peers_[index].echoed_time;
+    handover.receiver_index = index;
+    handover.send_time = next_report_time_ = now;
+  }
+}
+
+const gate::DiskState* BootstrapProtocol::FindMatchingHandover(const ReportList& reports) const {
+  for (uint32_t index = 0; index < reports.size(); ++index) {
+    const std::optional<gate::DiskState>& handover = peers_[index].handover;
+    if (!handover || handover->copy().generation() != generation_.number() || !reports[index]) {
+      continue;
+    }
+    const gate::DiskState& disk = reports[index]->disk();
+    if (disk.has_copy() && disk.member_nonce() == handover->member_nonce() &&
+        !IsNewerCopy(disk.copy(), handover->copy()) &&
+        !IsNewerCopy(handover->copy(), disk.copy())) {
+      return &*handover;
+    }
+  }
+  return nullptr;
+}
+
+// A successor of the member that handed over could have committed without this controller. It would
+// have been added by an entry after that member's commit index, which this log would have.
+bool BootstrapProtocol::CanSeedByHandover(const ReportList& promises) const {
+  const gate::DiskState* handover = FindMatchingHandover(promises);
+  const gate::Copy& own_copy = report_.disk().copy();
+  return handover != nullptr && own_copy.generation() == generation_.number() &&
+         own_copy.membership_index() <= handover->copy().commit_index();
+}
+
+void BootstrapProtocol::DropHandovers() {
+  for (Peer& peer : peers_) peer.handover.reset();
+}
+
 TimePoint BootstrapProtocol::Advance(TimePoint now) {
+  if (own_handover_) {
+    ChooseHandoverReceiver(now);
+    SendReports(now);
+    return next_report_time_;
+  }
   const ReportList reports = ListReports(now);
   report_.set_is_backing_off(now < backoff_end_time_);
   if (!is_host_busy_ && busy_start_time_) {
     last_busy_duration_ = now - *std::exchange(busy_start_time_, std::nullopt);
     reread_time_ = now + kRereadInterval;
   }
-  report_.set_can_propose(CanColdStart(now) && !report_.is_backing_off() && !IsHostHung(now));
+  report_.set_can_propose((CanColdStart(now) || FindMatchingHandover(reports) != nullptr) &&
+                          !report_.is_backing_off() && !IsHostHung(now));
   report_.set_can_reconfigure(
       IsWorkingVoter(&report_) && std::ranges::any_of(reports, [&](const gate::Report* report) {
         return IsCandidate(report) || (report && report->phase() == gate::LEARNER);
@@ -153,6 +247,8 @@ TimePoint BootstrapProtocol::Advance(TimePoint now) {
     outage_start_time_.reset();
   } else if (report_.phase() == gate::STOPPING || highest_ballot > promised_ballot() ||
              is_reread_due) {
+    // Another controller's ballot may create a generation that this one never hears of.
+    DropHandovers();
     StopMember(highest_ballot);
   } else if (proposed_ballot_ == promised_ballot() && proposed_ballot_ > generation_.number()) {
     CreateGenerationIfPromised(reports, now);
@@ -320,7 +416,9 @@ void BootstrapProtocol::ProposeIfNeeded(const ReportList& reports, TimePoint now
   }
 
   const uint32_t present_count = std::ranges::count_if(reports, IsPresent);
-  Duration delay = present_count > majority() ? kSuspectedOutageDelay : kBareMajorityDelay;
+  Duration delay = present_count > majority() || FindMatchingHandover(reports) != nullptr
+                       ? kSuspectedOutageDelay
+                       : kBareMajorityDelay;
   if (present_count == options_.controller_count && !has_quorum) delay = kConfirmedOutageDelay;
   if (!outage_start_time_) outage_start_time_ = now;
   const TimePoint decision_time = *outage_start_time_ + delay;
@@ -357,7 +455,9 @@ void BootstrapProtocol::CreateGenerationIfPromised(const ReportList& reports, Ti
     }
     if (!freshest || IsNewerCopy(disk.copy(), *freshest)) freshest = &disk.copy();
   }
-  if (!CanSeedGeneration(promises, IsOutageAccepted(promises))) return;
+  if (!CanSeedGeneration(promises, IsOutageAccepted(promises)) && !CanSeedByHandover(promises)) {
+    return;
+  }
   generation.set_number(proposed_ballot_);
   if (freshest) *generation.mutable_seed() = freshest->value();
   for (std::string& url : host_.ListPeerUrls()) generation.add_peer_urls(std::move(url));
@@ -381,11 +481,15 @@ void BootstrapProtocol::SendReports(TimePoint now) {
         *report.mutable_generation() = generation_;
       }
     }
+    if (own_handover_ && own_handover_->receiver_index == index) {
+      *report.mutable_handover() = *own_handover_->disk;
+    }
     host_.SendReport(index, report);
   }
 }
 
 std::string BootstrapProtocol::DescribeState(TimePoint now) const {
+  if (report_.is_exiting()) return "handing over";
   if (report_.phase() == gate::STOPPING) return "reading the disk";
   if (report_.phase() != gate::STOPPED) {
     return fmt::format("{} in generation {}",

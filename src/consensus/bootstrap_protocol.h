@@ -63,6 +63,11 @@ class BootstrapProtocol {
   // The operation in progress failed, or the running member ended or must be replaced.
   void HandleFailure(TimePoint now);
   void HandleMemberStatus(const MemberStatus& status);
+  // Ends the member for good, and tells one other controller what its disk holds. That controller
+  // can later start a generation with this one alone. Call it once, before the process exits.
+  void BeginHandover(TimePoint now);
+  // True once the handover has arrived, or cannot be made.
+  bool IsHandoverFinished(TimePoint now) const;
 
   // Call it after every event. Returns the time of the next call.
   TimePoint Advance(TimePoint now);
@@ -95,6 +100,15 @@ class BootstrapProtocol {
     TimePoint arrival_time;
     TimePoint echoed_time = kDistantPast;  // `report` was sent after this time.
     Duration round_trip_time = 1h;
+    // Never stored. It counts only in the generation of its copy.
+    std::optional<gate::DiskState> handover;
+  };
+  struct OwnHandover {
+    TimePoint start_time;
+    bool is_possible = false;
+    std::optional<gate::DiskState> disk;
+    std::optional<uint32_t> receiver_index;  // Never changes, since two receivers could both start.
+    TimePoint send_time;
   };
 
   uint64_t promised_ballot() const { return report_.disk().promised_ballot(); }
@@ -108,6 +122,12 @@ class BootstrapProtocol {
   // The controllers, including this one, that have reported after `start_time`.
   uint32_t CountReportsSince(TimePoint start_time) const;
 
+  // The handover of a controller in `reports` whose disk has not changed since, or nullptr.
+  const gate::DiskState* FindMatchingHandover(const ReportList& reports) const;
+  bool CanSeedByHandover(const ReportList& promises) const;
+
+  void DropHandovers();
+  void ChooseHandoverReceiver(TimePoint now);
   void StopMember(uint64_t ballot);
   void StartMemberIfAdmitted(const ReportList& reports);
   void ProposeIfNeeded(const ReportList& reports, TimePoint now);
@@ -121,6 +141,7 @@ class BootstrapProtocol {
   gate::Report report_;
   gate::Generation generation_;  // The highest known; number 0 if there is none.
   bool is_host_busy_ = false;
+  std::optional<OwnHandover> own_handover_;
   std::optional<TimePoint> busy_start_time_;
   Duration last_busy_duration_{};
   std::optional<TimePoint> reconfiguration_start_time_;  // Since when `can_reconfigure` holds.

@@ -25,6 +25,8 @@ struct LogTail {
   bool has_entry = false;  // Else the position is that of a snapshot.
   uint64_t last_term = 0;
   uint64_t last_index = 0;
+  uint64_t commit_index = 0;
+  uint64_t membership_index = 0;  // See gate::Copy.
   std::map<uint64_t, etcd::Entry> unapplied_entries;
   // The highest version with which an applied entry tried to write the database's value.
   std::optional<int64_t> value_version;
@@ -96,6 +98,10 @@ StatusOr<LogTail> ParseWalFiles(runtime::Directory& directory, std::span<const s
   const WalVisitor visitor{
       .on_entry =
           [&](etcd::Entry entry) {
+            // Any entry before the first one of these files may have changed the membership.
+            const uint64_t unseen_index = tail.has_entry ? 0 : entry.index() - 1;
+            tail.membership_index =
+                std::max(tail.membership_index, entry.type() == 0 ? unseen_index : entry.index());
             tail.has_entry = true;
             tail.last_term = entry.term();
             tail.last_index = entry.index();
@@ -112,8 +118,11 @@ StatusOr<LogTail> ParseWalFiles(runtime::Directory& directory, std::span<const s
           [&](const etcd::WalSnapshot& snapshot) {
             // A snapshot of this member's own log satisfies neither condition.
             if (snapshot.index() <= tail.last_index && snapshot.term() <= tail.last_term) return;
-            tail = {.last_term = snapshot.term(), .last_index = snapshot.index()};
-          }};
+            tail = {.last_term = snapshot.term(),
+                    .last_index = snapshot.index(),
+                    .membership_index = snapshot.index()};
+          },
+      .on_hard_state = [&](const etcd::HardState& state) { tail.commit_index = state.commit(); }};
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(directory, name));
     if (const Status status = ParseWalFile(content, visitor, name == names.back()); !status.ok()) {
@@ -174,6 +183,8 @@ StatusOr<gate::Copy> ReadCopy(const std::filesystem::path& member_directory,
   copy.set_generation(generation.number());
   copy.set_term(tail.last_term);
   copy.set_index(tail.last_index);
+  copy.set_commit_index(tail.commit_index);
+  copy.set_membership_index(tail.membership_index);
   gate::Value& value = *copy.mutable_value() = generation.seed();
   if (state.pair.version() > 0) {
     value.set_revision(value.revision() + state.pair.version());

@@ -12,6 +12,7 @@
 #include "consensus/member_process.h"
 #include "consensus/member_storage.h"
 #include "consensus/register_client.h"
+#include "runtime/cluster_version.h"
 
 namespace neurocut::consensus {
 namespace {
@@ -120,6 +121,15 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
     if (has_moved && process_) Fail(absl::UnavailableError("this member's address changed"));
   }
 
+  void HandOver(runtime::Callback on_done) override {
+    if (loop_.GetClusterVersion() < runtime::kClusterVersion5)
+      return loop_.Post(std::move(on_done));
+    on_handover_ = std::move(on_done);
+    gate_.BeginHandover(loop_.GetTime());
+    is_gate_due_ = true;
+    loop_.RequestAdvance();
+  }
+
   bool IsMemberVoting() const override {
     return gate_.report().is_serving() && !gate_.report().is_stalled();
   }
@@ -155,6 +165,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
       logged_state_ = std::move(state);
       loop_.Log(runtime::Severity::kInfo, "etcd: " + logged_state_);
     }
+    if (on_handover_ && gate_.IsHandoverFinished(now)) std::exchange(on_handover_, nullptr)();
   }
 
   // Sets the fields of `status` that the monitor cannot know. Fails if the member must be replaced.
@@ -275,6 +286,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   const std::unique_ptr<MemberStorage> storage_;  // While a job runs, only that job uses it.
   BootstrapProtocol gate_;
   RegisterClient register_;
+  runtime::Callback on_handover_;
 
   // Both are set, or neither.
   std::unique_ptr<MemberProcess> process_;

@@ -31,6 +31,10 @@ class EtcdConsensus : public runtime::ConsensusRegister, public runtime::Node {
   // `addresses` is as in EtcdOptions.
   virtual void UpdateAddresses(std::vector<transport::Address> addresses) = 0;
 
+  // Ends the member, and calls `on_done` within a few seconds, once another controller knows what
+  // the disk holds. A restart then needs only that controller. Call it once, before a planned exit.
+  virtual void HandOver(runtime::Callback on_done) = 0;
+
   // One line for operators: what the bootstrap protocol does or waits for.
   virtual std::string DescribeState() const = 0;
 };

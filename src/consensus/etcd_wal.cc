@@ -47,6 +47,10 @@ bool VisitRecord(const etcd::WalRecord& record, const WalVisitor& visitor) {
     etcd::WalSnapshot snapshot;
     if (!snapshot.ParseFromString(record.data())) return false;
     visitor.on_snapshot(snapshot);
+  } else if (record.type() == kHardState) {
+    etcd::HardState state;
+    if (!state.ParseFromString(record.data())) return false;
+    visitor.on_hard_state(state);
   }
   return record.type() >= kMetadata && record.type() <= kSnapshot;
 }

@@ -18,6 +18,7 @@ struct WalVisitor {
   // An entry replaces all earlier entries with the same or a higher index.
   std::function<void(etcd::Entry)> on_entry;
   std::function<void(const etcd::WalSnapshot&)> on_snapshot;
+  std::function<void(const etcd::HardState&)> on_hard_state = [](const etcd::HardState&) {};
 };
 
 // Visits the records of one WAL file in order. In the last file, a final record that was only

@@ -193,6 +193,9 @@ StatusOr<gate::DiskState> MemberStorage::Promise(uint64_t ballot) {
     auto copy = ReadCopy(member_directory, state_.generation());
     if (copy.ok()) {
       copy_ = IsNewerCopy(state_.previous_copy(), *copy) ? state_.previous_copy() : *copy;
+      // These describe the member's own log, whichever copy is newer.
+      copy_->set_commit_index(copy->commit_index());
+      copy_->set_membership_index(copy->membership_index());
     } else if (absl::IsDataLoss(copy.status())) {
       damage_ = AddContext(copy.status(), member_directory.string());
     } else {

@@ -281,6 +281,18 @@ uint64_t GetMaxLogMemoryBytes(const NodeContext& context) {
   return std::min(host_bytes, ReadCgroupLimits().memory_bytes) / 2 / controller_count;
 }
 
+// The first signal stops `loop` after the handover. A second one stops it at once.
+void HandOverOnSignal(boost::asio::signal_set& signals, consensus::EtcdConsensus& consensus,
+                      transport::EventLoop& loop) {
+  signals.async_wait([&](boost::system::error_code error, int) {
+    if (error) return;
+    loop.Post([&] { consensus.HandOver([&loop] { loop.Stop(); }); });
+    signals.async_wait([&loop](boost::system::error_code second_error, int) {
+      if (!second_error) loop.Stop();
+    });
+  });
+}
+
 Status RunController(const NodeContext& context) {
   ASSIGN_OR_RETURN(replication::AppliedBatchTable initial_applied_batch_table,
                    LoadInitialAppliedBatchTable(context));
@@ -321,6 +333,8 @@ Status RunController(const NodeContext& context) {
       std::move(initial_applied_batch_table));
   context.history = {[&controller] { return controller.GetHeadId(); }, &controller.history()};
   ControllerProcess process(controller, *consensus);
+  boost::asio::signal_set signals(context.loop.io_context(), SIGTERM, SIGINT);
+  HandOverOnSignal(signals, *consensus, context.loop);
   const Status result = RunLoop(context, process, consensus.get());
   RenewOriginBeforeExit(data_directory, result);
   return result;
@@ -515,7 +529,7 @@ StatusOr<bool> RunNodeOnce(const NodeOptions& options,
       .tls = tls,
       .cluster_id = cluster::GetLayoutId(config),
       .model_fingerprint = network->GetPartitionedFingerprint(),
-      .stop_on_signals = node.role != runtime::Role::kGateway,
+      .stop_on_signals = node.role == runtime::Role::kServer,
       .replacement_counts = counts,
       .on_replacement = [&](const transport::ReplacementCounts& new_counts) {
         counts = new_counts;

@@ -39,8 +39,77 @@ class Simulation {
       if (random_.DrawBool(fault_rate)) InjectFault(bad_index);
       RunTick();
     }
+    return Recover();
+  }
+
+  // One controller hands over, and then keeps restarting on its present disk or on a snapshot,
+  // while the links change. Returns false unless all controllers vote soon after that.
+  bool RunRoundWithHandover() {
+    Machine& bad_machine = machines_[random_.DrawBelow(machines_.size())];
+    bad_machine.old_disk = bad_machine.disk;
+    if (random_.DrawBool(0.3)) DrawCuts();
+    RunTicks(random_.DrawBelow(50));
+    Stop(bad_machine);
+    if (random_.DrawBool(0.8)) bad_machine.old_disk = bad_machine.disk;
+    for (int count = 0; count < 4; ++count) {
+      Machine& machine = machines_[random_.DrawBelow(machines_.size())];
+      if (random_.DrawBool(0.3)) {
+        if (random_.DrawBool(0.5)) Stop(machine);
+        Restart(machine);
+      }
+      if (random_.DrawBool(0.8)) {
+        if (random_.DrawBool(0.7)) bad_machine.disk = bad_machine.old_disk;
+        Restart(bad_machine);
+      }
+      DrawCuts();
+      // This cut may interrupt a cold start or a rejoin.
+      RunTicks(random_.DrawBelow(20));
+      if (random_.DrawBool(0.5)) DrawCuts();
+      RunTicks(random_.DrawBelow(300));
+    }
+    return Recover();
+  }
+
+  // One controller is down, and a second restarts after its handover. Returns whether the two
+  // serve.
+  bool RestartBesideDownController(bool has_old_disk) {
+    const uint32_t down_index = random_.DrawBelow(3);
+    Machine& restarted = machines_[(down_index + 1 + random_.DrawBelow(2)) % 3];
+    const gate::DiskState snapshot = restarted.disk;
+    Crash(machines_[down_index]);
+    RunTicks(100);
+    Stop(restarted);
+    if (has_old_disk) restarted.disk = snapshot;
+    Restart(restarted);
+    RunTicks(1000);
+    return restarted.gate->report().is_serving();
+  }
+
+  // Controller 2 has the handover of controller 0, and promises that one's ballot. It is cut off
+  // before it hears of the generation. Controller 0 then returns to its disk of the handover.
+  void HideGenerationFromHandoverReceiver() {
+    Machine& restarted = machines_[0];
+    Machine& survivor = machines_[2];
+    Crash(machines_[1]);
+    Stop(restarted);
+    const gate::DiskState snapshot = restarted.disk;
+    Restart(restarted);
+    Restart(machines_[1]);
+    while (survivor.gate->report().phase() == gate::VOTER) RunTick();
+    restarted.cut_receivers = machines_[1].cut_receivers = 1 << survivor.index;
+    RunTicks(500);
+    Crash(machines_[1]);
+    restarted.disk = snapshot;
+    restarted.cut_receivers = 0;
+    Restart(restarted);
+    RunTicks(500);
+  }
+
+  // Ends all faults. Returns false unless all controllers vote soon.
+  bool Recover() {
     for (Machine& machine : machines_) {
       machine.cut_receivers = 0;
+      machine.is_member_cut_off = false;
       if (!machine.gate) Restart(machine);
     }
     for (int tick = 0, stable_count = 0; tick < 3000; ++tick) {
@@ -160,6 +229,7 @@ class Simulation {
     Simulation* simulation = nullptr;
     uint32_t index = 0;
     uint32_t cut_receivers = 0;  // A bit mask.
+    bool is_member_cut_off = false;
     TimePoint pause_end_time;
     gate::DiskState disk;
     gate::DiskState old_disk;
@@ -179,6 +249,25 @@ class Simulation {
     machine.gate.reset();
     machine.events.clear();
     machine.member_id = 0;
+  }
+
+  void Stop(Machine& machine) {
+    if (!machine.gate) return;
+    machine.gate->BeginHandover(now_);
+    while (!machine.gate->IsHandoverFinished(now_)) RunTick();
+    Crash(machine);
+  }
+
+  // Cuts one controller's reports to and from some others, or cuts it off with its member.
+  void DrawCuts() {
+    const uint32_t cut_index = random_.DrawBelow(machines_.size());
+    const bool is_cut_off = random_.DrawBool(0.6);
+    const uint32_t peers = is_cut_off ? ~0U : random_.DrawBits();
+    for (Machine& machine : machines_) {
+      machine.is_member_cut_off = is_cut_off && machine.index == cut_index;
+      machine.cut_receivers =
+          machine.index == cut_index ? peers : (peers >> machine.index & 1) << cut_index;
+    }
   }
 
   void Restart(Machine& machine) {
@@ -217,6 +306,10 @@ class Simulation {
       default:
         return Restart(machine);
     }
+  }
+
+  void RunTicks(uint64_t count) {
+    for (; count > 0; --count) RunTick();
   }
 
   void RunTick() {
@@ -259,7 +352,7 @@ class Simulation {
       if (member.is_learner) continue;
       ++voter_count;
       const auto machine = std::ranges::find(machines_, member.id, &Machine::member_id);
-      if (machine == machines_.end()) continue;
+      if (machine == machines_.end() || machine->is_member_cut_off) continue;
       quorum.insert(quorum.begin() + random_.DrawBelow(quorum.size() + 1), &*machine);
     }
     EXPECT_GE(voter_count + 1, machines_.size());
@@ -271,7 +364,7 @@ class Simulation {
 
   // Commits an entry that increments the register. As in RegisterClient, the entries are reads
   // until all members have served at once.
-  bool Commit(ModelCluster& cluster) {
+  bool Commit(ModelCluster& cluster, bool changes_membership = false) {
     const std::vector<Machine*> quorum = DrawQuorum(cluster);
     if (quorum.empty()) return false;
     has_lost_write_ |= cluster.head.value().revision() != acknowledged_revision_;
@@ -281,6 +374,8 @@ class Simulation {
     acknowledged_revision_ = cluster.head.value().revision() + (has_seen_all_members_ ? 1 : 0);
     cluster.head.mutable_value()->set_revision(acknowledged_revision_);
     cluster.head.set_index(cluster.head.index() + 1);
+    cluster.head.set_commit_index(cluster.head.index());
+    if (changes_membership) cluster.head.set_membership_index(cluster.head.index());
     for (Machine* machine : quorum) *machine->disk.mutable_copy() = cluster.head;
     return true;
   }
@@ -309,7 +404,10 @@ class Simulation {
     Schedule(reconfiguration_leader,
              [this, &reconfiguration_leader, &cluster, change,
               member_id = reconfiguration_leader.member_id, mark_version = cluster.mark_version] {
-               if (reconfiguration_leader.member_id != member_id || !Commit(cluster)) return;
+               if (reconfiguration_leader.member_id != member_id ||
+                   !Commit(cluster, change.kind != MembershipChange::Kind::kNone)) {
+                 return;
+               }
                ApplyChange(reconfiguration_leader, cluster, change, mark_version);
              });
   }
@@ -369,6 +467,40 @@ TEST(BootstrapProtocolTest, LosesNoWriteAndRecoversUnaided) {
     }
     EXPECT_GT(generation_count, 2 * kSeedCount);
     EXPECT_GT(promotion_count, kSeedCount);
+  }
+}
+
+TEST(BootstrapProtocolTest, HandoversLoseNoWrite) {
+  for (uint64_t seed = 0; seed < 700; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Simulation simulation(seed % 10 == 0 ? 5 : 3, seed);
+    ASSERT_TRUE(simulation.Recover());
+    for (int round = 0; round < kRoundCount; ++round) {
+      ASSERT_TRUE(simulation.RunRoundWithHandover());
+    }
+    ASSERT_FALSE(simulation.has_lost_write());
+  }
+}
+
+TEST(BootstrapProtocolTest, RestartBesideADownControllerNeedsTheDiskOfTheHandover) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Simulation simulation(3, seed);
+    for (const bool has_old_disk : {false, true}) {
+      ASSERT_TRUE(simulation.Recover());
+      ASSERT_EQ(simulation.RestartBesideDownController(has_old_disk), !has_old_disk);
+    }
+    ASSERT_TRUE(simulation.Recover());
+    ASSERT_FALSE(simulation.has_lost_write());
+  }
+}
+
+TEST(BootstrapProtocolTest, PromiseToAnotherControllerEndsAHandover) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Simulation simulation(3, seed);
+    ASSERT_TRUE(simulation.Recover());
+    simulation.HideGenerationFromHandoverReceiver();
+    ASSERT_FALSE(simulation.has_lost_write()) << "seed " << seed;
   }
 }
 

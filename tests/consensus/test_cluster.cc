@@ -8,6 +8,8 @@
 #include <future>
 #include <thread>
 
+#include "runtime/cluster_version.h"
+
 namespace neurocut::consensus {
 namespace {
 
@@ -70,6 +72,7 @@ class TestCluster::Controller : private runtime::Node {
              std::atomic<bool>* cut_senders)
       : cut_senders_(cut_senders), loop_(CreateEventLoop(loop_options)) {
     thread_ = std::thread([this, options = std::move(options)] {
+      loop_->AdoptClusterVersion(runtime::kClusterVersion5);
       consensus_ = GetOrAbort(EtcdConsensus::Create(*loop_, options));
       EXPECT_TRUE(loop_->Run(*this).ok());
       consensus_.reset();
@@ -181,6 +184,14 @@ void TestCluster::StartAll() {
 void TestCluster::Kill(uint32_t index) {
   const std::lock_guard lock(mutex_);
   controllers_[index].reset();
+}
+
+void TestCluster::Stop(uint32_t index) {
+  std::atomic<bool> is_finished = false;
+  controllers_[index]->Call(
+      [&](EtcdConsensus& each) { each.HandOver([&] { is_finished = true; }); });
+  EXPECT_TRUE(WaitUntil([&] { return is_finished.load(); }));
+  Kill(index);
 }
 
 void TestCluster::KillAll() {

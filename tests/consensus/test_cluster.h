@@ -36,6 +36,8 @@ class TestCluster {
   // The member gets SIGKILL.
   void Kill(uint32_t index);
   void KillAll();
+  // Ends the controller as SIGTERM does, after its handover.
+  void Stop(uint32_t index);
   bool IsRunning(uint32_t index) const { return controllers_[index] != nullptr; }
   // Sends `signal` to the controller's etcd process, if it has one.
   void SignalMember(uint32_t index, int signal);

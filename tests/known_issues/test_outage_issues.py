@@ -34,18 +34,23 @@ def force_election(cluster):
         wait_until(lambda: cluster.fetch_report()["epoch"] > report["epoch"], "the epoch rises")
 
 
-def test_restarted_controller_beside_a_down_one_restores_service(configure_cluster):
-    cluster = configure_cluster()
+@pytest.mark.parametrize(
+    ("controller_count", "signal_number"), [(3, signal.SIGKILL), (5, signal.SIGTERM)]
+)
+def test_restarted_controller_of_a_bare_majority_restores_service(
+    configure_cluster, controller_count, signal_number
+):
+    cluster = configure_cluster(controllers=controller_count)
     cluster.start()
     gateway = cluster.get_gateway()
-    cluster.kill_nodes("controller-2")
+    cluster.kill_nodes(*cluster.list_names("controller")[controller_count // 2 + 1 :])
     gateway.train_batch(make_batch(0))
-    cluster.stop_node("controller-1", signal.SIGTERM)
+    cluster.stop_node("controller-1", signal_number)
     wait_until(lambda: not is_scoring(gateway), "scores are refused")
     cluster.start_nodes("controller-1")
     check_promise(
         poll_condition(lambda: is_scoring(gateway), 20),
-        "2 of 3 controllers have run for 20 s with intact disks, and no score is served",
+        "a majority of the controllers has run for 20 s with intact disks, and no score is served",
     )
 
 

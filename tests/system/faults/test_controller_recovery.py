@@ -13,7 +13,7 @@ import pytest
 from harness.fault_cluster import FaultCluster
 from harness.namespaces import NamespaceCluster
 from harness.processes import TIMEOUT_SECONDS, read_process_state, wait_until
-from harness.workload import PAYMENT_MODEL, make_batch
+from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 from test_full_log import restart_until_healthy
 
 
@@ -71,6 +71,45 @@ def inject_into_calls(cluster, names, injection, *options):
             yield
         finally:
             tracer.kill()
+
+
+def test_restart_beside_a_down_controller_restores_service(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    cluster.kill_nodes("controller-2")
+    for sequence, name in enumerate(["controller-1", "controller-0"], start=1):
+        assert cluster.stop_node(name, signal.SIGTERM) == 0
+        cluster.start_nodes(name)
+        cluster.get_gateway().train_batch(make_batch(sequence))
+        cluster.get_gateway().score_rows(PROBE_ROWS)
+    cluster.start_nodes("controller-2")
+    cluster.wait_until_healthy()
+
+
+def test_restart_with_an_old_training_log_beside_a_down_controller_loses_no_batch(create_scenario):
+    """Only controllers 1 and 2 store the second batch, and controller 1 then loses it."""
+    cluster = start_cluster_of(create_scenario, NamespaceCluster, 3)
+    gateway = cluster.get_gateway()
+    old_log_directory = cluster.copy_disk("controller-1") / "log"
+    with cluster.cut_off_nodes("controller-0"):
+        gateway.train_batch(make_batch(1))
+        model_state = gateway.get_model_state()
+        cluster.kill_nodes("controller-2")
+    cluster.stop_node("controller-1", signal.SIGTERM)
+    log_directory = cluster.get_data_directory("controller-1") / "log"
+    shutil.rmtree(log_directory)
+    old_log_directory.rename(log_directory)
+    cluster.start_nodes("controller-1")
+    time.sleep(5)  # The two either wait for the batch, or controller 0 has copied it in time.
+    cluster.start_nodes("controller-2")
+    cluster.wait_until_healthy()
+    gateway.train_batch(make_batch(1))
+    assert gateway.get_model_state() == model_state
+
+
+def test_controller_exits_although_no_other_takes_its_handover(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    with cluster.pause_nodes("controller-0", "controller-2"):
+        assert cluster.stop_node("controller-1", signal.SIGTERM) == 0
 
 
 def test_restart_while_the_link_between_the_other_two_is_broken(create_scenario):
