@@ -1,19 +1,57 @@
 #include "api/access.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "api/http/json_text.h"
 #include "transport/address.h"
 
 namespace neurocut::api {
+namespace {
+
+constexpr std::string_view kHashPrefix = "sha256:";
+
+using Digest = std::array<char, SHA256_DIGEST_LENGTH>;
+
+Digest ComputeDigest(std::string_view token) {
+  // EVP_sha256 would look the algorithm up under a lock for each request.
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  Digest digest{};
+  NEUROCUT_CHECK(EVP_Digest(token.data(), token.size(),
+                            reinterpret_cast<unsigned char*>(digest.data()), nullptr, kAlgorithm,
+                            nullptr) == 1);
+  return digest;
+}
+
+}  // namespace
+
+std::string HashToken(std::string_view token) {
+  const Digest digest = ComputeDigest(token);
+  return std::string(kHashPrefix) + absl::BytesToHexString({digest.data(), digest.size()});
+}
+
+bool IsTokenHash(std::string_view text) {
+  return text.starts_with(kHashPrefix) && text.size() == kHashPrefix.size() + 2 * sizeof(Digest) &&
+         std::ranges::all_of(text.substr(kHashPrefix.size()), absl::ascii_isxdigit);
+}
+
+AccessPolicy::AccessPolicy(const std::vector<BearerToken>& tokens) {
+  for (const BearerToken& token : tokens) {
+    const std::string hash = IsTokenHash(token.secret) ? token.secret : HashToken(token.secret);
+    grants_.push_back({absl::HexStringToBytes(hash.substr(kHashPrefix.size())), token.rights});
+  }
+}
 
 StatusOr<Rights> AccessPolicy::Authenticate(std::string_view authorization) const {
-  if (tokens_.empty()) return Rights{.is_admin = true};
+  if (grants_.empty()) return Rights{.can_score = true, .can_monitor = true};
   constexpr absl::string_view kScheme = "Bearer ";
   if (!absl::StartsWithIgnoreCase({authorization.data(), authorization.size()}, kScheme)) {
     return MakeError(StatusCode::kUnauthenticated,
@@ -22,13 +60,13 @@ StatusOr<Rights> AccessPolicy::Authenticate(std::string_view authorization) cons
   const std::string_view secret = authorization.substr(
       std::min(authorization.find_first_not_of(' ', kScheme.size()), authorization.size()));
   std::optional<Rights> rights;
-  for (const BearerToken& token : tokens_) {
-    if (!secret.empty() && token.secret.size() == secret.size() &&
-        CRYPTO_memcmp(token.secret.data(), secret.data(), secret.size()) == 0) {
+  const Digest digest = ComputeDigest(secret);
+  for (const Grant& grant : grants_) {
+    if (!secret.empty() && CRYPTO_memcmp(grant.digest.data(), digest.data(), digest.size()) == 0) {
       if (!rights) rights.emplace();
       for (const auto right :
            {&Rights::can_score, &Rights::can_train, &Rights::can_monitor, &Rights::is_admin}) {
-        (*rights).*right |= token.rights.*right;
+        (*rights).*right |= grant.rights.*right;
       }
     }
   }

@@ -16,8 +16,12 @@ struct Rights {
   bool is_admin = false;  // Includes the other rights.
 };
 
+// Returns "sha256:" and 64 hexadecimal digits. No token has that form, so a hash grants nothing.
+std::string HashToken(std::string_view token);
+bool IsTokenHash(std::string_view text);
+
 struct BearerToken {
-  std::string secret;
+  std::string secret;  // The token, or HashToken of it.
   Rights rights;
 };
 
@@ -27,15 +31,20 @@ enum class Right { kNone, kAny, kScore, kTrain, kMonitor, kAdmin };
 // Immutable, and so thread-safe.
 class AccessPolicy {
  public:
-  // Without tokens, every client has every right.
-  explicit AccessPolicy(std::vector<BearerToken> tokens) : tokens_(std::move(tokens)) {}
+  // Without tokens, every client may score and monitor.
+  explicit AccessPolicy(const std::vector<BearerToken>& tokens);
 
   // `authorization` is the value of the Authorization header, or empty. The time taken does not
   // depend on the tokens' content. Fails with kUnauthenticated.
   StatusOr<Rights> Authenticate(std::string_view authorization) const;
 
  private:
-  std::vector<BearerToken> tokens_;
+  struct Grant {
+    std::string digest;  // The 32 bytes of the token's SHA-256.
+    Rights rights;
+  };
+
+  std::vector<Grant> grants_;
 };
 
 // Fails with kPermissionDenied.

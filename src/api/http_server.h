@@ -34,7 +34,8 @@ struct HttpServerOptions {
   // thread must run it, and must have stopped for good before the server is destroyed.
   boost::asio::io_context* io_context = nullptr;
   std::optional<transport::TlsFiles> tls;
-  // If empty, requests need no token.
+  // If empty, requests need no token, and only this process's user and root may train or
+  // administer.
   std::vector<BearerToken> tokens;
   model::ModelSettings settings;
   runtime::Topology topology;

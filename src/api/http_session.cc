@@ -130,7 +130,10 @@ Status HttpSession::CheckAccess(const HttpMessage& message) {
     return absl::PermissionDeniedError(
         "a gateway without tokens refuses a POST with an Origin header");
   }
-  return CheckRight(*rights, route.right);
+  Status status = CheckRight(*rights, route.right);
+  if (status.ok() || !server_.options.tokens.empty()) return status;
+  return AddContext(stream_.CheckPeerUser(),
+                    "without tokens, only the cluster's own user may train and administer it");
 }
 
 void HttpSession::RefuseMessage(Status error) {

@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <array>
 
+#include "base/replace_file.h"
 #include "cluster/files.h"
+#include "transport/revocation_list.h"
 
 namespace neurocut::cluster {
 namespace {
@@ -14,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kAuthorityKeyFileName = "ca.key";
+constexpr std::string_view kLocalEtcdDirectoryName = "etcd-credentials";
 
 struct TokenFile {
   std::string_view name;
@@ -50,12 +53,25 @@ bool IsTokenCharacter(char character) {
   return absl::ascii_isalnum(character) || std::string_view("-._~+/=").contains(character);
 }
 
+Status WriteNodeCertificate(const transport::Credential& authority, const NodeConfig& node,
+                            const transport::TlsFiles& files) {
+  const std::string name = transport::GetCertificateName(node.name, node.replacement_count());
+  ASSIGN_OR_RETURN(const transport::Credential credential,
+                   node.role == runtime::Role::kController
+                       ? transport::IssueControllerCertificate(authority, name, node.host)
+                       : transport::IssueNodeCertificate(authority, name, {&node.host, 1}));
+  return WriteCredential(credential, files.certificate, files.key);
+}
+
+}  // namespace
+
 StatusOr<std::vector<std::string>> ReadTokenFile(const fs::path& path) {
   constexpr size_t kMinTokenLength = 32;
   ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(path));
   std::vector<std::string> secrets =
       absl::StrSplit(content, absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
   for (const std::string& secret : secrets) {
+    if (api::IsTokenHash(secret)) continue;
     if (secret.size() < kMinTokenLength) {
       return MakeError(StatusCode::kInvalidArgument, "{}: a token has fewer than {} characters",
                        path.string(), kMinTokenLength);
@@ -70,8 +86,6 @@ StatusOr<std::vector<std::string>> ReadTokenFile(const fs::path& path) {
   return secrets;
 }
 
-}  // namespace
-
 Status CreateAuthorityFiles(const fs::path& authority_directory, const std::string& cluster_id) {
   ASSIGN_OR_RETURN(const transport::Credential authority,
                    transport::CreateCertificateAuthority("neurocut " + cluster_id));
@@ -82,35 +96,57 @@ Status CreateAuthorityFiles(const fs::path& authority_directory, const std::stri
     RETURN_IF_ERROR(
         WriteFileAtomically(authority_directory / file.name, token + "\n", FileAccess::kOwnerOnly));
   }
-  return OkStatus();
+  return CreateEtcdAuthorityFile(authority_directory, {});
+}
+
+Status CreateEtcdAuthorityFile(const fs::path& authority_directory,
+                               std::span<const fs::path> earlier_certificates) {
+  ASSIGN_OR_RETURN(const transport::Credential authority, ReadAuthority(authority_directory));
+  ASSIGN_OR_RETURN(std::string content, transport::CreateControllerAuthorities(authority));
+  for (const fs::path& path : earlier_certificates) {
+    // etcd would not start with a malformed certificate.
+    RETURN_IF_ERROR(transport::ReadSerialNumber(path).status());
+    ASSIGN_OR_RETURN(const std::string certificate, ReadWholeFile(path));
+    content += "\n" + certificate;
+  }
+  return WriteFileAtomically(authority_directory / kEtcdAuthorityFileName, content);
 }
 
 Status WriteNodeCredentials(const fs::path& authority_directory, const NodeConfig& node,
                             const fs::path& directory) {
   ASSIGN_OR_RETURN(const transport::Credential authority, ReadAuthority(authority_directory));
-  const std::string name = transport::GetCertificateName(node.name, node.replacement_count());
-  ASSIGN_OR_RETURN(const transport::Credential credential,
-                   transport::IssueNodeCertificate(authority, name, {&node.host, 1}));
   const transport::TlsFiles files = GetTlsFiles(directory, node.name);
-  RETURN_IF_ERROR(WriteCredential(credential, files.certificate, files.key));
-  if (node.role == runtime::Role::kGateway) {
-    RETURN_IF_ERROR(WriteGatewayTokens(authority_directory, directory));
-  }
+  RETURN_IF_ERROR(WriteNodeCertificate(authority, node, files));
+  RETURN_IF_ERROR(WriteRoleCredentials(authority_directory, node.role, directory));
   return WriteFileAtomically(files.authority, authority.certificate_pem);
 }
 
-Status WriteGatewayTokens(const fs::path& authority_directory, const fs::path& directory) {
+Status WriteRoleCredentials(const fs::path& authority_directory, runtime::Role role,
+                            const fs::path& directory) {
+  if (role == runtime::Role::kController &&
+      PathExists(authority_directory / kEtcdAuthorityFileName)) {
+    return CopyCredentialFile(authority_directory, kEtcdAuthorityFileName, directory,
+                              FileAccess::kPublic);
+  }
+  if (role != runtime::Role::kGateway) return OkStatus();
+  // The files keep their names, so that copying them to a host overwrites its plain tokens.
   for (const TokenFile& file : kTokenFiles) {
-    RETURN_IF_ERROR(
-        CopyCredentialFile(authority_directory, file.name, directory, FileAccess::kOwnerOnly));
+    ASSIGN_OR_RETURN(const std::vector<std::string> secrets,
+                     ReadTokenFile(authority_directory / file.name));
+    std::string hashes;
+    for (const std::string& secret : secrets) {
+      hashes += (api::IsTokenHash(secret) ? secret : api::HashToken(secret)) + "\n";
+    }
+    RETURN_IF_ERROR(WriteFileAtomically(directory / file.name, hashes, FileAccess::kOwnerOnly));
   }
   return OkStatus();
 }
 
 Status WriteClientCredentials(const fs::path& authority_directory, const fs::path& directory) {
   for (const TokenFile& file : kTokenFiles) {
-    ASSIGN_OR_RETURN(const std::vector<std::string> secrets,
+    ASSIGN_OR_RETURN(std::vector<std::string> secrets,
                      ReadTokenFile(authority_directory / file.name));
+    std::erase_if(secrets, api::IsTokenHash);
     RETURN_IF_ERROR(WriteFileAtomically(directory / file.name,
                                         secrets.empty() ? "" : secrets.back() + "\n",
                                         FileAccess::kOwnerOnly));
@@ -135,6 +171,29 @@ transport::TlsFiles GetTlsFiles(const fs::path& directory, const std::string& no
   return {.authority = directory / kAuthorityFileName,
           .certificate = directory / (node_name + ".crt"),
           .key = directory / (node_name + ".key")};
+}
+
+Status CreateLocalEtcdCredentials(const ClusterConfig& config, const fs::path& config_directory) {
+  // The authority's key is not stored, so it certifies nothing else.
+  ASSIGN_OR_RETURN(const transport::Credential authority,
+                   transport::CreateCertificateAuthority("neurocut etcd"));
+  const fs::path directory = config_directory / kLocalEtcdDirectoryName;
+  const fs::path staging = directory.string() + ".partial";
+  std::error_code ignored;
+  fs::remove_all(staging, ignored);
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != runtime::Role::kController) continue;
+    RETURN_IF_ERROR(WriteNodeCertificate(authority, node, GetTlsFiles(staging, node.name)));
+  }
+  RETURN_IF_ERROR(WriteFileAtomically(staging / kAuthorityFileName, authority.certificate_pem));
+  fs::remove_all(directory, ignored);
+  if (rename(staging.c_str(), directory.c_str()) != 0) return MakeSystemError("create", directory);
+  return SyncPath(config_directory);
+}
+
+transport::TlsFiles GetLocalEtcdFiles(const fs::path& config_directory,
+                                      const std::string& node_name) {
+  return GetTlsFiles(config_directory / kLocalEtcdDirectoryName, node_name);
 }
 
 StatusOr<std::vector<api::BearerToken>> ReadTokens(const fs::path& directory) {

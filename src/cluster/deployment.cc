@@ -7,11 +7,13 @@
 
 #include <set>
 
+#include "base/notes.h"
 #include "cluster/cluster_file.h"
 #include "cluster/credential_files.h"
 #include "cluster/files.h"
 #include "cluster/hosts_file.h"
 #include "cluster/model_copy.h"
+#include "transport/posix_directory.h"
 #include "transport/revocation_list.h"
 
 namespace neurocut::cluster {
@@ -82,14 +84,37 @@ Status WriteHostDirectory(const ClusterConfig& config, const fs::path& directory
   return WriteFileAtomically(host_directory / "nodes", names);
 }
 
+// Completes an authority of an earlier release, and gives each node the files of its role.
+Status WriteRoleFiles(const ClusterConfig& config, const fs::path& directory,
+                      std::optional<runtime::Role> only_role = std::nullopt) {
+  const fs::path authority = directory / "authority";
+  if (!PathExists(authority / kEtcdAuthorityFileName)) {
+    std::vector<fs::path> certificates;
+    for (const NodeConfig& node : config.nodes) {
+      if (node.role != runtime::Role::kController) continue;
+      certificates.push_back(
+          GetTlsFiles(GetCredentialsDirectory(config, directory, node), node.name).certificate);
+    }
+    // A missing certificate must not prevent the rotation of a token or a replacement.
+    if (const Status status = CreateEtcdAuthorityFile(authority, certificates); !status.ok()) {
+      PrintNote(
+          fmt::format("etcd still accepts the keys of all nodes: {}. Correct that, and run "
+                      "`neurocut credentials {}`",
+                      GetMessage(status), directory.string()));
+    }
+  }
+  for (const NodeConfig& node : config.ListPresentNodes()) {
+    if (node.role != only_role.value_or(node.role)) continue;
+    RETURN_IF_ERROR(WriteRoleCredentials(authority, node.role,
+                                         GetCredentialsDirectory(config, directory, node)));
+  }
+  return OkStatus();
+}
+
 // Writes the files that follow from `config` and authority/ alone, except the nodes' certificates.
 Status WriteSharedFiles(const ClusterConfig& config, const fs::path& directory) {
   const fs::path authority = directory / "authority";
-  for (const NodeConfig& node : config.ListPresentNodes()) {
-    if (node.role != runtime::Role::kGateway) continue;
-    RETURN_IF_ERROR(
-        WriteGatewayTokens(authority, GetCredentialsDirectory(config, directory, node)));
-  }
+  RETURN_IF_ERROR(WriteRoleFiles(config, directory));
   RETURN_IF_ERROR(WriteClientCredentials(authority, directory / "client"));
   RETURN_IF_ERROR(WriteBrowserCertificate(authority, config, directory / "client"));
   if (IsLocalCluster(config, directory)) return OkStatus();
@@ -109,18 +134,21 @@ struct LockedDeployment {
 };
 
 // Waits for the commands that hold the lock.
-StatusOr<LockedDeployment> LockDeployment(const fs::path& directory) {
+StatusOr<LockedDeployment> LockDeployment(const fs::path& directory,
+                                          bool allows_no_credentials = false) {
   FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock.is_open()) return MakeSystemError("open", directory);
   if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) {
     return MakeSystemError("lock", directory);
   }
   ASSIGN_OR_RETURN(ClusterConfig config, ReadClusterFile(directory / kClusterFileName));
-  if (!config.is_secure() || !PathExists(directory / "authority")) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "{} has no authority/; expected a directory that `neurocut init` or "
-                     "`neurocut up --secure` wrote",
-                     directory.string());
+  if (config.is_secure() ? !PathExists(directory / "authority") : !allows_no_credentials) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "{} has no authority/; expected a directory that `neurocut init` or "
+        "`neurocut up --secure` wrote{}",
+        directory.string(),
+        config.is_secure() ? "" : ". `neurocut credentials --new-authority` adds credentials");
   }
   return LockedDeployment{std::move(lock), std::move(config)};
 }
@@ -254,7 +282,7 @@ StatusOr<ClusterConfig> ReconfigureDeployment(
     if (node.change_number <= old_config.configuration_number) continue;
     changed_hosts.insert(node.host);
     if (config.HasName(node.name)) continue;
-    // The etcd ports accept every certificate of the authority that is not revoked.
+    // A member without etcd-ca.crt accepts every certificate of the authority that is not revoked.
     const StatusOr<std::string> serial_number = transport::ReadSerialNumber(
         GetTlsFiles(GetCredentialsDirectory(config, directory, node), node.name).certificate);
     if (serial_number.ok()) node.replaced_certificates.push_back(*serial_number);
@@ -281,12 +309,31 @@ StatusOr<ClusterConfig> ReconfigureDeployment(
   return config;
 }
 
+Status ProtectLocalEtcd(const ClusterConfig& config, const fs::path& directory) {
+  if (config.is_secure()) {
+    return PathExists(directory / config.credentials_path / kEtcdAuthorityFileName)
+               ? OkStatus()
+               : WriteRoleFiles(config, directory, runtime::Role::kController);
+  }
+  // New keys follow a changed host and replace damaged files, but a full disk keeps the old ones.
+  const Status status = CreateLocalEtcdCredentials(config, directory);
+  return PathExists(GetLocalEtcdFiles(directory, "").authority) ? OkStatus() : status;
+}
+
 Status UpdateCredentials(const fs::path& directory, CredentialsUpdate update) {
-  ASSIGN_OR_RETURN(const LockedDeployment deployment, LockDeployment(directory));
   const bool creates_authority = update.creates_authority;
+  ASSIGN_OR_RETURN(LockedDeployment deployment,
+                   LockDeployment(directory, /*allows_no_credentials=*/creates_authority));
   const std::string command = creates_authority ? "credentials --new-authority" : "credentials";
   RETURN_IF_ERROR(CheckMarker(directory, command));
-  const ClusterConfig& config = deployment.config;
+  ClusterConfig& config = deployment.config;
+  const bool adds_credentials = !config.is_secure();
+  if (adds_credentials) {
+    config.credentials_path = "credentials";
+    if (!PathExists(directory / "hosts")) {
+      RETURN_IF_ERROR(transport::OpenPosixDirectory(directory / config.credentials_path).status());
+    }
+  }
   const fs::path cluster_file = directory / kClusterFileName;
   if (!creates_authority && !update.is_nothing_replaced && !IsLocalCluster(config, directory)) {
     RETURN_IF_ERROR(CheckCountsReplacements(cluster_file));
@@ -302,7 +349,9 @@ Status UpdateCredentials(const fs::path& directory, CredentialsUpdate update) {
   RETURN_IF_ERROR(ReadTokens(authority).status());
   RETURN_IF_ERROR(WriteSharedFiles(config, directory));
   ASSIGN_OR_RETURN(const bool counts_replacements, CountsReplacements(cluster_file));
-  if (!counts_replacements) RETURN_IF_ERROR(WriteClusterFile(cluster_file, config));
+  if (!counts_replacements || adds_credentials) {
+    RETURN_IF_ERROR(WriteClusterFile(cluster_file, config));
+  }
   return creates_authority ? RemoveMarker(directory) : OkStatus();
 }
 

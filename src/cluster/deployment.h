@@ -22,8 +22,13 @@ namespace neurocut::cluster {
 Status WriteDeployment(ClusterConfig& config, const std::filesystem::path& model,
                        const model::Network& network, const std::filesystem::path& directory);
 
+// For the cluster/ directory of `neurocut up`, whose nodes must all be stopped. Writes the files
+// with which etcd accepts only the controllers.
+Status ProtectLocalEtcd(const ClusterConfig& config, const std::filesystem::path& directory);
+
 // The remaining functions wait for each other, also across processes. If one is interrupted, it can
-// be repeated. All copy the tokens in authority/ to the gateways' hosts and to client/.
+// be repeated. All copy the tokens in authority/ to client/, and their hashes to the gateways'
+// hosts.
 
 // Gives the nodes of `old_host` their next replacement count and new certificates, moves them to
 // `new_host` in the same zone, and rewrites every cluster file. The two hosts may be equal.
@@ -37,7 +42,7 @@ StatusOr<ClusterConfig> ReconfigureDeployment(
     const std::function<Status(ClusterConfig& config)>& update_config);
 
 struct CredentialsUpdate {
-  // First replaces the authority, the tokens and every certificate.
+  // First replaces the authority, the tokens and every certificate, or creates the first ones.
   bool creates_authority = false;
   // The operator declares that no release which did not count replacements has replaced a machine.
   bool is_nothing_replaced = false;

@@ -313,7 +313,11 @@ StatusOr<std::unique_ptr<EtcdConsensus>> EtcdConsensus::Create(transport::EventL
   ASSIGN_OR_RETURN(options.etcd_binary, FindEtcdBinary(options.etcd_binary));
   std::optional<transport::TlsContext> tls;
   if (options.tls) {
-    ASSIGN_OR_RETURN(tls, transport::TlsContext::CreateMutual(*options.tls));
+    std::vector<std::string> names;
+    for (const NodeId id : loop.topology().ListControllers()) {
+      names.push_back(loop.topology().GetName(id));
+    }
+    ASSIGN_OR_RETURN(tls, transport::TlsContext::CreateMutual(*options.tls, std::move(names)));
     // etcd 3.4.23 has no TLS 1.3.
     SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
   }

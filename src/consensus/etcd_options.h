@@ -25,6 +25,8 @@ struct EtcdOptions {
   std::string listen_host = "127.0.0.1";
   // If set, both ports require a certificate signed by tls->authority.
   std::optional<transport::TlsFiles> tls;
+  // If set, the member trusts this file instead of tls->authority, and so only controllers.
+  std::filesystem::path controller_authorities;
   // If set, both ports refuse the certificates that this file lists. etcd reads it for each
   // connection, so it may be replaced while the member runs. Requires `tls`.
   std::filesystem::path revocation_list;

@@ -55,9 +55,12 @@ std::vector<std::string> BuildArguments(const EtcdOptions& options, const Member
       "--max-wals=2", "--enable-v2=false", "--logger=zap", "--log-level=warn",
       "--log-outputs=stderr"};
   if (options.tls) {
+    const fs::path& trusted_file = options.controller_authorities.empty()
+                                       ? options.tls->authority
+                                       : options.controller_authorities;
     for (const std::string prefix : {"--", "--peer-"}) {
       arguments.push_back(prefix + "client-cert-auth=true");
-      arguments.push_back(prefix + "trusted-ca-file=" + options.tls->authority.string());
+      arguments.push_back(prefix + "trusted-ca-file=" + trusted_file.string());
       arguments.push_back(prefix + "cert-file=" + options.tls->certificate.string());
       arguments.push_back(prefix + "key-file=" + options.tls->key.string());
     }

@@ -293,6 +293,26 @@ void HandOverOnSignal(boost::asio::signal_set& signals, consensus::EtcdConsensus
   });
 }
 
+// Selects the files with which etcd accepts only the controllers.
+void RestrictEtcdAccess(const NodeContext& context, consensus::EtcdOptions& options) {
+  if (context.tls) {
+    const fs::path path = context.tls->authority.parent_path() / cluster::kEtcdAuthorityFileName;
+    if (PathExists(path)) {
+      options.controller_authorities = path;
+      return;
+    }
+  } else if (auto files = cluster::GetLocalEtcdFiles(context.config_directory, context.node.name);
+             PathExists(files.authority)) {
+    options.tls = std::move(files);
+    return;
+  }
+  context.loop.Log(runtime::Severity::kWarning,
+                   context.tls ? "etcd accepts the keys of all nodes, because credentials/ has no "
+                                 "etcd-ca.crt; `neurocut credentials` writes it"
+                               : "etcd accepts every local user, because the cluster has no "
+                                 "credentials; `neurocut credentials --new-authority` adds them");
+}
+
 Status RunController(const NodeContext& context) {
   ASSIGN_OR_RETURN(replication::AppliedBatchTable initial_applied_batch_table,
                    LoadInitialAppliedBatchTable(context));
@@ -306,6 +326,7 @@ Status RunController(const NodeContext& context) {
       .tls = context.tls,
       .cluster_id = context.config.cluster_id,
       .accepted_outage_id = context.options.accepted_outage_id};
+  RestrictEtcdAccess(context, etcd_options);
   if (context.tls) {
     RETURN_IF_ERROR(WriteRevocationList(data_directory, context.config));
     etcd_options.revocation_list = GetRevocationListPath(data_directory);

@@ -106,6 +106,7 @@ Extensions MakeAuthorityExtensions() {
           {NID_subject_key_identifier, "hash"}};
 }
 
+// etcd refuses servers and gateways by these two names; see CreateControllerAuthorities.
 StatusOr<std::set<std::string>> ListCertifiedHosts(std::span<const std::string> hosts) {
   std::set<std::string> certified_hosts = {"localhost", "127.0.0.1"};
   for (const std::string& host : hosts) {
@@ -130,6 +131,51 @@ std::string FormatNameConstraints(const std::set<std::string>& hosts) {
     if (std::ranges::none_of(hosts, is_subdomain)) constraints += ",excluded;DNS:." + host;
   }
   return constraints;
+}
+
+std::string GetCommonName(const X509* certificate) {
+  std::array<char, ub_common_name + 1> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
+                            name.size());
+  return name.data();
+}
+
+StatusOr<std::string> CopyAuthority(const Signer& signer, const std::string& key_usages,
+                                    const std::string& name_constraints) {
+  Extensions extensions = MakeAuthorityExtensions();
+  extensions.emplace_back(NID_ext_key_usage, key_usages);
+  extensions.emplace_back(NID_name_constraints, name_constraints);
+  ASSIGN_OR_RETURN(
+      const Credential credential,
+      CreateCredential(GetCommonName(signer.certificate.get()), extensions, nullptr, signer.key));
+  return credential.certificate_pem;
+}
+
+StatusOr<Credential> IssueCertificate(const Credential& authority, const std::string& node_name,
+                                      const std::set<std::string>& hosts) {
+  ASSIGN_OR_RETURN(const Signer signer, ParseAuthority(authority));
+  std::string alternative_names;
+  for (const std::string& host : hosts) {
+    alternative_names += (IsIpAddress(host) ? ",IP:" : ",DNS:") + host;
+  }
+  return CreateCredential(node_name,
+                          {{NID_basic_constraints, "critical,CA:FALSE"},
+                           {NID_key_usage, "critical,digitalSignature"},
+                           {NID_ext_key_usage, "serverAuth,clientAuth"},
+                           {NID_subject_key_identifier, "hash"},
+                           {NID_authority_key_identifier, "keyid"},
+                           {NID_subject_alt_name, alternative_names.substr(1)}},
+                          &signer);
+}
+
+// `peer_names` points to a std::vector<std::string>. See GetCertificateName for the suffix.
+int VerifyNamedPeer(X509_STORE_CTX* store, void* peer_names) {
+  if (X509_verify_cert(store) != 1) return 0;
+  const std::string name = GetCommonName(X509_STORE_CTX_get0_cert(store));
+  const auto& names = *static_cast<const std::vector<std::string>*>(peer_names);
+  if (std::ranges::count(names, name.substr(0, name.find('#'))) > 0) return 1;
+  X509_STORE_CTX_set_error(store, X509_V_ERR_HOSTNAME_MISMATCH);
+  return 0;
 }
 
 StatusOr<std::shared_ptr<SSL_CTX>> CreateContext(int verify_mode) {
@@ -188,33 +234,32 @@ StatusOr<std::string> CreateConstrainedAuthority(const Credential& authority,
                                                  std::span<const std::string> hosts) {
   ASSIGN_OR_RETURN(const Signer signer, ParseAuthority(authority));
   ASSIGN_OR_RETURN(const std::set<std::string> certified_hosts, ListCertifiedHosts(hosts));
-  std::array<char, ub_common_name + 1> name{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(signer.certificate.get()), NID_commonName,
-                            name.data(), name.size());
-  Extensions extensions = MakeAuthorityExtensions();
-  extensions.emplace_back(NID_ext_key_usage, "serverAuth");
-  extensions.emplace_back(NID_name_constraints, FormatNameConstraints(certified_hosts));
-  ASSIGN_OR_RETURN(const Credential credential,
-                   CreateCredential(name.data(), extensions, nullptr, signer.key));
-  return credential.certificate_pem;
+  return CopyAuthority(signer, "serverAuth", FormatNameConstraints(certified_hosts));
+}
+
+StatusOr<std::string> CreateControllerAuthorities(const Credential& authority) {
+  ASSIGN_OR_RETURN(const Signer signer, ParseAuthority(authority));
+  std::string certificates;
+  for (const char* constraints :
+       {"critical,excluded;DNS:localhost", "critical,excluded;IP:127.0.0.1/255.255.255.255"}) {
+    ASSIGN_OR_RETURN(const std::string certificate,
+                     CopyAuthority(signer, "serverAuth,clientAuth", constraints));
+    certificates += certificate;
+  }
+  return certificates;
 }
 
 StatusOr<Credential> IssueNodeCertificate(const Credential& authority, const std::string& node_name,
                                           std::span<const std::string> hosts) {
-  ASSIGN_OR_RETURN(const Signer signer, ParseAuthority(authority));
   ASSIGN_OR_RETURN(const std::set<std::string> certified_hosts, ListCertifiedHosts(hosts));
-  std::string alternative_names;
-  for (const std::string& host : certified_hosts) {
-    alternative_names += (IsIpAddress(host) ? ",IP:" : ",DNS:") + host;
-  }
-  return CreateCredential(node_name,
-                          {{NID_basic_constraints, "critical,CA:FALSE"},
-                           {NID_key_usage, "critical,digitalSignature"},
-                           {NID_ext_key_usage, "serverAuth,clientAuth"},
-                           {NID_subject_key_identifier, "hash"},
-                           {NID_authority_key_identifier, "keyid"},
-                           {NID_subject_alt_name, alternative_names.substr(1)}},
-                          &signer);
+  return IssueCertificate(authority, node_name, certified_hosts);
+}
+
+StatusOr<Credential> IssueControllerCertificate(const Credential& authority,
+                                                const std::string& node_name,
+                                                const std::string& host) {
+  RETURN_IF_ERROR(ValidateHost(host));
+  return IssueCertificate(authority, node_name, {host});
 }
 
 StatusOr<std::string> GenerateBearerToken() {
@@ -225,11 +270,17 @@ StatusOr<std::string> GenerateBearerToken() {
   return absl::BytesToHexString({bytes.data(), bytes.size()});
 }
 
-StatusOr<TlsContext> TlsContext::CreateMutual(const TlsFiles& files) {
+StatusOr<TlsContext> TlsContext::CreateMutual(const TlsFiles& files,
+                                              std::vector<std::string> peer_names) {
   ASSIGN_OR_RETURN(auto context, CreateContext(SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT));
   RETURN_IF_ERROR(LoadAuthority(context.get(), files.authority));
   RETURN_IF_ERROR(LoadIdentity(context.get(), files));
-  return TlsContext(std::move(context));
+  if (peer_names.empty()) return TlsContext(std::move(context));
+  const auto owner =
+      std::make_shared<std::pair<std::shared_ptr<SSL_CTX>, std::vector<std::string>>>(
+          context, std::move(peer_names));
+  SSL_CTX_set_cert_verify_callback(context.get(), VerifyNamedPeer, &owner->second);
+  return TlsContext(std::shared_ptr<SSL_CTX>(owner, context.get()));
 }
 
 StatusOr<TlsContext> TlsContext::CreateServer(const TlsFiles& files) {

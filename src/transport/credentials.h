@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -27,6 +28,17 @@ StatusOr<Credential> CreateCertificateAuthority(const std::string& name);
 StatusOr<Credential> IssueNodeCertificate(const Credential& authority, const std::string& node_name,
                                           std::span<const std::string> hosts);
 
+// Like IssueNodeCertificate, but valid for `host` only, which CreateControllerAuthorities requires.
+StatusOr<Credential> IssueControllerCertificate(const Credential& authority,
+                                                const std::string& node_name,
+                                                const std::string& host);
+
+// Returns two more certificates for the authority's name and key, in PEM format. One excludes the
+// name "localhost", and the other 127.0.0.1. A verifier that trusts only these, and tries both as
+// Go does, accepts each certificate of IssueControllerCertificate, and none of
+// IssueNodeCertificate.
+StatusOr<std::string> CreateControllerAuthorities(const Credential& authority);
+
 // Returns a second certificate for the authority's name and key, in PEM format. A client that
 // trusts only this one accepts server certificates for `hosts`, "localhost" and 127.0.0.1, and no
 // others.
@@ -48,7 +60,9 @@ struct TlsFiles {
 class TlsContext {
  public:
   // For either side. Presents the certificate, and requires one signed by `files.authority`.
-  static StatusOr<TlsContext> CreateMutual(const TlsFiles& files);
+  // Unless `peer_names` is empty, that certificate must belong to one of those nodes.
+  static StatusOr<TlsContext> CreateMutual(const TlsFiles& files,
+                                           std::vector<std::string> peer_names = {});
   // Presents the certificate and asks for none. Ignores `files.authority`. Also accepts TLS 1.2
   // with ECDHE and AEAD ciphers, the newest version that some proxies offer by default.
   static StatusOr<TlsContext> CreateServer(const TlsFiles& files);

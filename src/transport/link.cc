@@ -224,7 +224,7 @@ size_t Link::HandleData(std::string_view input) {
 
 Status Link::ConsumeFrames(std::string_view& input) {
   if (state_ == State::kAwaitingReply) {
-    ASSIGN_OR_RETURN(const auto handshake, context_.ParseHandshake(input));
+    ASSIGN_OR_RETURN(const auto handshake, context_.ParseHandshake(*stream_, input));
     if (!handshake) return OkStatus();
     const Status status = context_.VerifyHandshake(*handshake, *stream_);
     // New counts overflowed the queue, or a new configuration has removed the peer.

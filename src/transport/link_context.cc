@@ -76,7 +76,8 @@ void LinkContext::AppendHandshake(Stream& stream, NodeId receiver, const Status&
 }
 
 StatusOr<std::optional<wire::Handshake>> LinkContext::ParseHandshake(
-    std::string_view& input) const {
+    Stream& stream, std::string_view& input) const {
+  if (!tls) RETURN_IF_ERROR(stream.CheckPeerUser());
   const auto payload = ParseFrame(input, kMaxHandshakeBytes, has_checksums());
   if (!payload.ok()) return AddContext(payload.status(), "the input is not a node's handshake");
   if (!*payload) return std::nullopt;

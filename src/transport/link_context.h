@@ -30,8 +30,10 @@ struct LinkContext {
 
   // Appends this node's handshake to `stream`. A reply may carry a `refusal`.
   void AppendHandshake(Stream& stream, NodeId receiver, const Status& refusal = OkStatus());
-  // Removes a handshake from `input`; nullopt while it is incomplete.
-  StatusOr<std::optional<wire::Handshake>> ParseHandshake(std::string_view& input) const;
+  // Removes a handshake from `input`, which came from `stream`; nullopt while it is incomplete.
+  // Without TLS, it first requires Stream::CheckPeerUser.
+  StatusOr<std::optional<wire::Handshake>> ParseHandshake(Stream& stream,
+                                                          std::string_view& input) const;
   // On success, the sender is the newest known process of another node of this cluster and, with
   // TLS, authenticated. Passes such a sender's configuration and counts to on_configuration and
   // on_replacement_counts, also if it refuses.

@@ -146,11 +146,14 @@ void LinkTable::Accept(std::unique_ptr<Stream> stream) {
 
 Link* LinkTable::HandleHandshakeData(uint64_t id, std::string_view& input) {
   PendingConnection& pending = pending_.at(id);
-  auto handshake = context_.ParseHandshake(input);
+  auto handshake = context_.ParseHandshake(*pending.stream, input);
   if (handshake.ok() && !*handshake) return nullptr;
   // A dialer sends nothing more before it has the reply.
   if (!handshake.ok() || pending.is_superseded || !input.empty()) {
-    if (!handshake.ok()) LogRefusal(*pending.stream, handshake.status());
+    // A dialer that has timed out is routine.
+    if (!handshake.ok() && !absl::IsUnavailable(handshake.status())) {
+      LogRefusal(*pending.stream, handshake.status());
+    }
     pending_.erase(id);
     return nullptr;
   }

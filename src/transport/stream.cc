@@ -15,6 +15,7 @@
 #include "transport/byte_queue.h"
 #include "transport/handshake_queue.h"
 #include "transport/name_resolver.h"
+#include "transport/socket_owner.h"
 #include "transport/tls_session.h"
 
 namespace neurocut::transport {
@@ -99,6 +100,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   std::string GetPeerName() const { return tls_ && is_open_ ? tls_->GetPeerName() : ""; }
   const Address& peer_address() const { return peer_address_; }
+
+  Status CheckPeerUser() {
+    if (!is_peer_user_trusted_) RETURN_IF_ERROR(transport::CheckPeerUser(socket_.native_handle()));
+    is_peer_user_trusted_ = true;
+    return OkStatus();
+  }
 
   TransmitState GetTransmitState() {
     int pending_bytes = 0;
@@ -390,6 +397,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_accepted_ = false;
   bool is_connected_ = false;  // TCP.
   bool is_open_ = false;       // TCP and TLS.
+  bool is_peer_user_trusted_ = false;
   bool has_sent_bytes_ = false;
   bool is_paused_ = false;
   bool is_delivery_pending_ = false;
@@ -422,6 +430,7 @@ class SocketStream final : public Stream {
   void AcknowledgeInput() override { connection_->AcknowledgeInput(); }
   void CloseAfterFlush() override { connection_->CloseAfterFlush(); }
   std::string GetPeerName() const override { return connection_->GetPeerName(); }
+  Status CheckPeerUser() override { return connection_->CheckPeerUser(); }
   const Address& peer_address() const override { return connection_->peer_address(); }
   TransmitState GetTransmitState() override { return connection_->GetTransmitState(); }
   PeerState GetPeerState() override { return connection_->GetPeerState(); }

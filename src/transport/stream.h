@@ -111,6 +111,8 @@ class Stream {
 
   // The common name of the peer's verified certificate; empty if there is none.
   virtual std::string GetPeerName() const = 0;
+  // See transport::CheckPeerUser. After a success it makes no more system calls.
+  virtual Status CheckPeerUser() = 0;
   // The address given to Connect, or the source of an accepted connection.
   virtual const Address& peer_address() const = 0;
   virtual TransmitState GetTransmitState() = 0;

@@ -48,6 +48,8 @@ TEST(EtcdSecurityTest, BothPortsRequireACertificateOfTheAuthority) {
     EXPECT_THAT(FetchVersion(address, *transport::TlsContext::CreateMutual(files)),
                 HasSubstr("etcdserver"));
     EXPECT_EQ(FetchVersion(address, *transport::TlsContext::CreateMutual(foreign_files)), "");
+    // A client that expects another node's certificate sends nothing.
+    EXPECT_EQ(FetchVersion(address, *transport::TlsContext::CreateMutual(files, {"c1"})), "");
     EXPECT_EQ(FetchVersion(address, *transport::TlsContext::CreateClient(files.authority)), "");
     EXPECT_THAT(FetchVersion(address, std::nullopt), Not(HasSubstr("etcdserver")));
   }

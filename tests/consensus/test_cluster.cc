@@ -135,7 +135,7 @@ TestCluster::TestCluster(uint32_t controller_count, bool use_tls)
   }
   if (use_tls) {
     options_.tls = WriteTlsFiles(
-        root_, GetOrAbort(transport::CreateCertificateAuthority("cluster")), "member", hosts);
+        root_, GetOrAbort(transport::CreateCertificateAuthority("cluster")), "c0", hosts);
   }
 }
 

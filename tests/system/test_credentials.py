@@ -1,10 +1,13 @@
 """The procedures of docs/security.md: a removed token, key or authority stays removed."""
 
 import concurrent.futures
+import contextlib
 import dataclasses
+import hashlib
 import re
 import secrets
 import shutil
+import socket
 import ssl
 
 import pytest
@@ -115,7 +118,20 @@ def test_invalid_token_is_not_distributed(create_machines):
     (cluster.output_directory / "authority/admin.token").write_text("short\n")
     assert "admin.token" in get_error_output("credentials", cluster.output_directory)
     copies = cluster.output_directory.glob("hosts/*/credentials/admin.token")
-    assert {path.read_text().strip() for path in copies} == {cluster.get_gateway().token}
+    token_hash = hashlib.sha256(cluster.get_gateway().token.encode()).hexdigest()
+    assert {path.read_text() for path in copies} == {f"sha256:{token_hash}\n"}
+
+
+def test_files_of_a_gateway_host_grant_no_right(create_machines):
+    cluster = create_machines()
+    cluster.start()
+    tokens = [path.read_text().strip() for path in cluster.client_directory.glob("*.token")]
+    assert len(tokens) == 4
+    for path in cluster.directory.glob("machines/*/credentials/*"):
+        text = path.read_text().strip()
+        assert not any(token in text for token in tokens), path
+        for token in (text, text.partition(":")[2]) if path.suffix == ".token" else ():
+            assert list_status_codes(cluster, token) == [401, 401]
 
 
 def test_local_cluster_rotates_its_token_and_authority(start_cluster, tmp_path):
@@ -161,19 +177,59 @@ def test_local_credentials_wait_for_a_stop_and_for_an_interrupted_resize(start_c
     assert (directory / "authority/admin.token").read_text().strip() == token
 
 
+def check_only_controllers_open_etcd(cluster):
+    for name in cluster.list_names("controller"):
+        cluster.wait_until_voting(name)
+    for name, node in cluster.nodes.items():
+        is_controller = node["role"] == "controller"
+        assert probe_etcd_ports(cluster, load_node_key(cluster, name)) == {is_controller}, name
+
+
+def test_only_controllers_open_etcd(create_machines):
+    cluster = create_machines()
+    cluster.start()
+    check_only_controllers_open_etcd(cluster)
+    move_to_new_authority(cluster)
+    check_only_controllers_open_etcd(cluster)
+
+
+def test_controllers_may_have_the_hosts_that_every_other_certificate_names(create_machines):
+    """etcd-ca.crt tells the roles apart by those two names."""
+    cluster = create_machines()
+    for index, host in enumerate(("localhost", "127.0.0.1")):
+        cluster.replace_host(cluster.get_host(index), host)
+    # Other tests share those hosts, so the nodes need ports of their own.
+    with contextlib.ExitStack() as stack:
+
+        def replace_port(match):
+            while True:
+                port = secrets.choice(range(2000, 10000, 2))
+                with contextlib.suppress(OSError):
+                    for offset in (0, 1):
+                        stack.enter_context(socket.create_server(("127.0.0.1", port + offset)))
+                    return f"port = {port}"
+
+        text = re.sub(r"port = \d+", replace_port, cluster.cluster_file.read_text())
+    cluster.cluster_file.write_text(text)
+    run_neurocut("credentials", cluster.output_directory)
+    cluster.copy_cluster_file()
+    cluster.start()
+    check_only_controllers_open_etcd(cluster)
+
+
 def test_replaced_keys_do_not_open_etcd(create_machines):
     cluster = create_machines()
     cluster.start()
     host = cluster.get_host(2)
     old_keys = []
     for new_host in (cluster.get_host(9), cluster.get_host(9)):
-        keys = [load_node_key(cluster, name) for name in cluster.list_host_nodes(host)]
-        assert all(probe_etcd_ports(cluster, key) == {True} for key in keys)
-        old_keys += keys
+        for name in cluster.list_host_nodes(host):
+            old_keys.append(load_node_key(cluster, name))
+            assert probe_etcd_ports(cluster, old_keys[-1]) == {name.startswith("controller")}
         replace_machine(cluster, host, new_host)
         host = new_host
         wait_until(
-            lambda: all(probe_etcd_ports(cluster, key) == {False} for key in old_keys),  # noqa: B023
+            lambda: all(probe_etcd_ports(cluster, key) == {False} for key in old_keys),
             "every member has reloaded the cluster file",
         )
 

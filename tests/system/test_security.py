@@ -183,8 +183,37 @@ def test_gateway_without_tokens_refuses_foreign_host_names(start_cluster):
         assert fetch_status_code(address, "GET", "/v1/model", None, {"Host": host}) == expected_code
 
 
-def test_etcd_without_tls_refuses_posts_from_web_pages(start_cluster):
-    node = start_cluster(servers=1).list_node_configs("controller")[0]
+def test_etcd_of_a_default_cluster_needs_a_controllers_key(start_cluster):
+    cluster = start_cluster(servers=1)
+    directory = cluster.cluster_file.parent / "etcd-credentials"
+    own_context = create_tls_context()
+    own_context.load_cert_chain(directory / "controller-0.crt", directory / "controller-0.key")
+    plain_request = f"GET /version HTTP/1.0\r\nHost: {ETCD_HOST_HEADER}\r\n\r\n".encode()
+    for node in cluster.list_node_configs("controller"):
+        for offset, request in enumerate((ETCD_READ_REQUEST, VERSION_REQUEST)):
+            address = node["host"], node["etcd_port"] + offset
+            assert b"200 OK" in fetch_application_data(address, own_context, request)
+            assert fetch_application_data(address, create_tls_context(), request) == b""
+            assert fetch_application_data(address, None, plain_request) == b""
+
+
+@pytest.fixture
+def controller_without_keys(create_deployment):
+    """A controller of a cluster file without credentials, which `up` has not written."""
+    deployment = create_deployment()
+    for path in deployment.output_directory.glob("hosts/*/cluster.toml"):
+        path.write_text(re.sub(r"(?m)^credentials = .*\n", "", path.read_text()))
+    controllers = deployment.list_node_configs("controller")
+    for node in controllers:
+        deployment.start_node(node["name"])
+    for node in controllers:
+        deployment.wait_until_voting(node["name"])
+    assert "etcd accepts every local user" in deployment.get_log_file("controller-0").read_text()
+    return controllers[0]
+
+
+def test_etcd_without_tls_refuses_posts_from_web_pages(controller_without_keys):
+    node = controller_without_keys
 
     def put_key(headers):
         address = node["host"], node["etcd_port"]
@@ -195,8 +224,8 @@ def test_etcd_without_tls_refuses_posts_from_web_pages(start_cluster):
     assert put_key({"Host": ETCD_HOST_HEADER}) == 200
 
 
-def test_etcd_peer_port_without_credentials_is_closed_to_web_pages(start_cluster):
-    node = start_cluster(servers=1).list_node_configs("controller")[0]
+def test_etcd_peer_port_without_credentials_is_closed_to_web_pages(controller_without_keys):
+    node = controller_without_keys
     address = node["host"], node["etcd_port"] + 1
     with pytest.raises((ConnectionError, http.client.BadStatusLine)):
         fetch_status_code(address, "GET", "/members", None, {"Host": "example.com"})

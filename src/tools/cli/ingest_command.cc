@@ -204,8 +204,19 @@ void AddIngestCommand(CLI::App& app) {
       ->allow_extra_args(false);
   command.add_option("--kafka-options-file", arguments->kafka_options_file,
                      "File with one such property on each line; use it for passwords");
-  command.add_option("--metrics-address", arguments->metrics_address,
-                     "ADDRESS:PORT on which to serve /metrics, without TLS or tokens");
+  CLI::Option* metrics_address = command.add_option(
+      "--metrics-address", arguments->metrics_address,
+      "ADDRESS:PORT on which to serve /metrics. Beyond loopback it needs the next three options");
+  ingest::MetricsCredentials& credentials = arguments->options.metrics_credentials;
+  CLI::Option* certificate = command.add_option("--metrics-cert-file", credentials.certificate_file,
+                                                "PEM certificate for TLS on that port");
+  CLI::Option* key = command.add_option("--metrics-key-file", credentials.key_file, "Its key");
+  CLI::Option* tokens =
+      command.add_option("--metrics-token-file", credentials.token_file,
+                         "Bearer tokens that the port accepts, or their hashes, one on each line");
+  certificate->needs(metrics_address, key, tokens);
+  key->needs(certificate);
+  tokens->needs(certificate);
   AddClientOptions(command, arguments->client);
   SetCommandAction(command, [arguments] { return RunIngestCommand(*arguments); });
 }

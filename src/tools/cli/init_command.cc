@@ -240,15 +240,15 @@ void AddReplaceCommand(CLI::App& app) {
 
 void AddCredentialsCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
-      "credentials", "Copy the tokens in authority/ to the hosts' and the clients' directories.");
+      "credentials", "Update the hosts' and the clients' credentials from authority/.");
   auto options = std::make_shared<CredentialsOptions>();
   command
       .add_option("DIRECTORY", options->directory,
-                  "The output of `neurocut init`, or DATA_DIR/cluster of `neurocut up --secure`")
+                  "The output of `neurocut init`, or DATA_DIR/cluster of `neurocut up`")
       ->required();
   CLI::Option* authority_flag =
       command.add_flag("--new-authority", options->update.creates_authority,
-                       "First replace the authority, every certificate and every token");
+                       "First replace or create the authority, every certificate and every token");
   command
       .add_flag("--nothing-replaced", options->update.is_nothing_replaced,
                 "Upgrade a cluster file of format 1 or 2 without a new authority, because no "
@@ -261,7 +261,8 @@ void AddCredentialsCommand(CLI::App& app) {
                options->update.creates_authority || options->update.is_nothing_replaced
                    ? "Stop all nodes, give each host its new cluster.toml and credentials/, and "
                      "start them."
-                   : "Give each gateway's host its new credentials/, and restart the gateways.",
+                   : "Give each gateway's host its new credentials/, and restart the gateways in "
+                     "turn. Do the same for each controller whose host has no etcd-ca.crt there.",
                options->directory);
     return OkStatus();
   });

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "tools/ingest/metrics_server.h"
 #include "tools/ingest/offset_ranges.h"
 #include "tools/tables/table_reader.h"
 #include "transport/address.h"
@@ -73,6 +74,7 @@ struct IngestOptions {
   bool are_rows_complete = false;  // See wire::LabelRunSummary.
   bool stops_at_end = false;
   std::optional<transport::Address> metrics_address;
+  MetricsCredentials metrics_credentials;
 
   NoteHandler on_note;
   std::function<bool()> is_stop_requested;

@@ -1,69 +1,101 @@
 #include "tools/ingest/metrics_server.h"
 
-#include <boost/asio/as_tuple.hpp>
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
-#include <boost/asio/use_awaitable.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
-#include <boost/beast/http.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <map>
 #include <mutex>
 #include <thread>
 
+#include "api/access.h"
+#include "api/http/message_parser.h"
 #include "base/time.h"
+#include "cluster/credential_files.h"
+#include "transport/stream.h"
 
 namespace neurocut::tools::ingest {
 namespace {
 
-namespace asio = boost::asio;
-namespace http = boost::beast::http;
-using asio::ip::tcp;
-
-constexpr int kMaxConnectionCount = 8;
+// A further connection closes the oldest, so idle ones do not keep a scraper out.
+constexpr size_t kMaxConnectionCount = 64;
+constexpr uint32_t kMaxRequestBytes = 16 << 10;
 constexpr Duration kConnectionTimeout = 5s;
+
+std::string FormatResponse(std::string_view status, std::string_view body,
+                           std::string_view extra_fields = "") {
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+      "Content-Length: {}\r\nConnection: close\r\n{}\r\n{}",
+      status, body.size(), extra_fields, body);
+}
+
+StatusOr<api::AccessPolicy> LoadAccessPolicy(const std::string& token_file) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> secrets, cluster::ReadTokenFile(token_file));
+  if (secrets.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "{} has no token", token_file);
+  }
+  std::vector<api::BearerToken> tokens;
+  tokens.reserve(secrets.size());
+  for (const std::string& secret : secrets) tokens.push_back({secret, {.can_monitor = true}});
+  return api::AccessPolicy(tokens);
+}
 
 }  // namespace
 
 struct MetricsServer::State {
+  struct Connection {
+    std::unique_ptr<transport::Stream> stream;
+    boost::asio::steady_timer timer;
+    std::unique_ptr<api::HttpParser> parser =
+        api::HttpParser::CreateForRequests(kMaxRequestBytes, kMaxRequestBytes);
+  };
+
   // Answers one request on each connection.
-  asio::awaitable<void> ServeConnections() {
-    const auto token = asio::as_tuple(asio::use_awaitable);
-    while (true) {
-      auto [accept_error, socket] = co_await acceptor.async_accept(token);
-      if (accept_error) {
-        asio::steady_timer timer(io_context, kConnectionTimeout);
-        co_await timer.async_wait(token);
-        continue;
-      }
-      boost::beast::tcp_stream stream(std::move(socket));
-      stream.expires_after(kConnectionTimeout);
-      boost::beast::flat_buffer buffer;
-      http::request<http::empty_body> request;
-      const auto [read_error, size] = co_await http::async_read(stream, buffer, request, token);
-      if (read_error) continue;
-      http::response<http::string_body> response = MakeResponse(request);
-      co_await http::async_write(stream, response, token);
-    }
+  void AcceptConnection(std::unique_ptr<transport::Stream> stream) {
+    if (connections.size() == kMaxConnectionCount) connections.erase(connections.begin());
+    const uint64_t id = ++accepted_count;
+    Connection& connection =
+        connections
+            .emplace(id, Connection{std::move(stream),
+                                    boost::asio::steady_timer(io_context, kConnectionTimeout)})
+            .first->second;
+    connection.timer.async_wait([this, id](boost::system::error_code) { connections.erase(id); });
+    connection.stream->Start(
+        {.on_data = [this,
+                     &connection](std::string_view in) { return HandleInput(connection, in); },
+         .on_close = [this, id](const Status&) { connections.erase(id); }});
   }
 
-  http::response<http::string_body> MakeResponse(const http::request<http::empty_body>& request) {
-    http::response<http::string_body> response(http::status::not_found, request.version());
-    if (request.method() == http::verb::get && request.target() == "/metrics") {
-      const std::lock_guard lock(mutex);
-      response.result(http::status::ok);
-      response.body() = text;
+  size_t HandleInput(Connection& connection, std::string_view input) {
+    const size_t size = input.size();
+    const StatusOr<api::HttpParser::Event> event = connection.parser->Parse(input);
+    if (event.ok() && *event == api::HttpParser::Event::kNeedInput) return size - input.size();
+    connection.stream->Append(event.ok() ? MakeResponse(connection.parser->message())
+                                         : FormatResponse("400 Bad Request", ""));
+    connection.stream->CloseAfterFlush();
+    return size;
+  }
+
+  std::string MakeResponse(const api::HttpMessage& request) {
+    const Status status = access ? access->Authenticate(request.authorization).status()
+                                 : api::CheckLocalAuthority(request.authority);
+    if (absl::IsUnauthenticated(status)) {
+      return FormatResponse("401 Unauthorized", GetMessage(status), "WWW-Authenticate: Bearer\r\n");
     }
-    response.set(http::field::content_type, "text/plain; version=0.0.4; charset=utf-8");
-    response.keep_alive(false);
-    response.prepare_payload();
-    return response;
+    if (!status.ok()) return FormatResponse("403 Forbidden", GetMessage(status));
+    if (request.method != "GET" || request.target != "/metrics") {
+      return FormatResponse("404 Not Found", "");
+    }
+    const std::lock_guard lock(mutex);
+    return FormatResponse("200 OK", text);
   }
 
   std::mutex mutex;
-  std::string text;  // Guarded by `mutex`.
-  asio::io_context io_context{1};
-  tcp::acceptor acceptor{io_context};
-  transport::Address address;
+  std::string text;                         // Guarded by `mutex`.
+  std::optional<api::AccessPolicy> access;  // Set if the port has TLS.
+  boost::asio::io_context io_context{1};
+  std::unique_ptr<transport::Listener> listener;
+  std::map<uint64_t, Connection> connections;
+  uint64_t accepted_count = 0;
   std::jthread thread;
 };
 
@@ -71,25 +103,31 @@ MetricsServer::MetricsServer(std::unique_ptr<State> state) : state_(std::move(st
 
 MetricsServer::~MetricsServer() { state_->io_context.stop(); }
 
-StatusOr<std::unique_ptr<MetricsServer>> MetricsServer::Start(const transport::Address& address) {
+StatusOr<std::unique_ptr<MetricsServer>> MetricsServer::Start(
+    const transport::Address& address, const MetricsCredentials& credentials) {
   auto state = std::make_unique<State>();
-  try {
-    const tcp::endpoint endpoint(asio::ip::make_address(address.host), address.port);
-    state->acceptor = tcp::acceptor(state->io_context, endpoint);
-    state->address = {address.host, state->acceptor.local_endpoint().port()};
-  } catch (const boost::system::system_error& error) {
+  std::optional<transport::TlsContext> tls;
+  if (!credentials.certificate_file.empty()) {
+    ASSIGN_OR_RETURN(state->access, LoadAccessPolicy(credentials.token_file));
+    ASSIGN_OR_RETURN(
+        tls, transport::TlsContext::CreateServer(
+                 {.certificate = credentials.certificate_file, .key = credentials.key_file}));
+  } else if (!address.IsLoopback()) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "cannot listen on the IP address and port {}: {}", address.ToString(),
-                     error.code().message());
+                     "--metrics-address {} is not loopback, and so needs --metrics-cert-file, "
+                     "--metrics-key-file and --metrics-token-file",
+                     address.ToString());
   }
-  for (int count = 0; count < kMaxConnectionCount; ++count) {
-    asio::co_spawn(state->io_context, state->ServeConnections(), asio::detached);
-  }
+  ASSIGN_OR_RETURN(state->listener, transport::Listener::Open(state->io_context, address, tls));
+  state->listener->Start(std::bind_front(&State::AcceptConnection, state.get()));
   state->thread = std::jthread([&io_context = state->io_context] { io_context.run(); });
   return std::unique_ptr<MetricsServer>(new MetricsServer(std::move(state)));
 }
 
-transport::Address MetricsServer::GetAddress() const { return state_->address; }
+std::string MetricsServer::GetUrl() const {
+  return fmt::format("{}://{}/metrics", state_->access ? "https" : "http",
+                     state_->listener->address().ToString());
+}
 
 void MetricsServer::SetText(std::string text) {
   const std::lock_guard lock(state_->mutex);

@@ -9,14 +9,22 @@
 
 namespace neurocut::tools::ingest {
 
+// All three paths are set, or none.
+struct MetricsCredentials {
+  std::string certificate_file;
+  std::string key_file;
+  std::string token_file;  // See cluster::ReadTokenFile.
+};
+
 // It has a thread of its own. Thread-safe.
 class MetricsServer {
  public:
-  // The host must be an IP address. Port 0 selects a free port.
-  static StatusOr<std::unique_ptr<MetricsServer>> Start(const transport::Address& address);
+  // Port 0 selects a free port. An address beyond loopback requires `credentials`.
+  static StatusOr<std::unique_ptr<MetricsServer>> Start(const transport::Address& address,
+                                                        const MetricsCredentials& credentials);
   ~MetricsServer();
 
-  transport::Address GetAddress() const;
+  std::string GetUrl() const;
   // Sets the body of the next responses.
   void SetText(std::string text);
 

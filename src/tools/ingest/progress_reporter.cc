@@ -95,9 +95,9 @@ void AddPartitionFamilies(const PartitionFeeds& feeds, const LabelJoin* join,
 StatusOr<ProgressReporter> ProgressReporter::Create(const IngestContext& context) {
   ProgressReporter reporter(context);
   if (const std::optional<transport::Address>& address = context.options.metrics_address) {
-    ASSIGN_OR_RETURN(reporter.server_, MetricsServer::Start(*address));
-    context.options.on_note(
-        fmt::format("Metrics: http://{}/metrics", reporter.server_->GetAddress().ToString()));
+    ASSIGN_OR_RETURN(reporter.server_,
+                     MetricsServer::Start(*address, context.options.metrics_credentials));
+    context.options.on_note("Metrics: " + reporter.server_->GetUrl());
   }
   return reporter;
 }

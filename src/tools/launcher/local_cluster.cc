@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/thread_pool.h"
 #include "cluster/credential_files.h"
+#include "cluster/deployment.h"
 #include "cluster/model_copy.h"
 #include "consensus/etcd_options.h"
 #include "model/load_network.h"
@@ -81,7 +82,12 @@ Status CheckCompatibility(const LocalClusterOptions& options, const LocalCluster
                      "recover that cluster, or choose another --data-dir",
                      option, cluster.paths.root.string(), stored);
   };
-  if (options.is_secure && !config.is_secure()) return make_conflict("--secure", "no credentials");
+  if (options.is_secure && !config.is_secure()) {
+    return make_conflict(
+        "--secure",
+        fmt::format("no credentials until `neurocut credentials {} --new-authority` adds them",
+                    cluster.paths.GetConfigDirectory().string()));
+  }
   if (!options.model) return OkStatus();
   ASSIGN_OR_RETURN(const auto installed, LoadStoredModel(cluster.paths, config));
   ASSIGN_OR_RETURN(const auto given,
@@ -171,6 +177,7 @@ Status WriteNewConfig(const fs::path& model, const model::Network& network,
           cluster::WriteNodeCredentials(authority, node, directory / config.credentials_path));
     }
   }
+  RETURN_IF_ERROR(cluster::ProtectLocalEtcd(config, directory));
   RETURN_IF_ERROR(WriteFirstStartMarker(directory));
   return cluster::WriteClusterFile(directory / cluster::kClusterFileName, config);
 }
@@ -189,6 +196,7 @@ Status ResizeCluster(const LocalClusterOptions& options, const plan::Placement& 
   }
   const fs::path network_directory = cluster.paths.GetResizeDirectory() / "network";
   RETURN_IF_ERROR(transport::OpenPosixDirectory(cluster.paths.GetResizeDirectory()).status());
+  RETURN_IF_ERROR(cluster::ProtectLocalEtcd(cluster.config, cluster.paths.GetConfigDirectory()));
   cluster.paths.is_resizing = true;
   RETURN_IF_ERROR(cluster::WriteClusterFile(cluster.paths.GetClusterFile(), cluster.config));
   ASSIGN_OR_RETURN(std::string public_id, export_cluster(cluster, network_directory));
@@ -260,6 +268,7 @@ StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,
         }));
     return cluster;
   }
+  RETURN_IF_ERROR(cluster::ProtectLocalEtcd(cluster.config, paths.GetConfigDirectory()));
   // No machine of this cluster can have been replaced, so an earlier format is simply upgraded.
   ASSIGN_OR_RETURN(const bool counts_replacements,
                    cluster::CountsReplacements(paths.GetClusterFile()));
