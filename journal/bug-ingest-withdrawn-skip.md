@@ -9,7 +9,7 @@ Found by a model testing `ingest`.
 **Fix.** The record is the skip's commit point. Every plan reads it, and completes a skip that lacks its claim. A pause of the partition also refuses the record, so a skip that waits for it can be withdrawn.
 It was first assumed that both batches need one atomic commit.
 
-Two processes that read one partition at the same time, only one of them with the option, can still leave the record beside learned offsets.
+Two processes that read one partition at the same time, only one of them with the option, could [still disagree](bug-ingest-processes-disagree-on-a-skip.md).
 
 **Tests.** `test_replay_learns_the_offsets_of_a_skip_that_was_never_applied` and `test_skip_that_was_recorded_but_not_claimed_holds_without_the_option`.
 

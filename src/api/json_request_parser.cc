@@ -17,27 +17,28 @@
 namespace neurocut::api {
 namespace {
 
-Status ReadMetadata(JsonValue& value, std::string& metadata) {
+Status ReadMetadata(JsonValue& value, std::string_view key, std::string& metadata) {
   std::string_view text;
-  if (value.get_string().get(text) || text.size() % 2 != 0 ||
-      text.size() < 2 * runtime::kMinProducerMetadataBytes ||
+  const bool is_string = !value.get_string().get(text);
+  if (is_string && text.empty() && key == "previous_metadata") return OkStatus();
+  if (!is_string || text.size() % 2 != 0 || text.size() < 2 * runtime::kMinProducerMetadataBytes ||
       text.size() > 2 * runtime::kMaxProducerMetadataBytes ||
       text.find_first_not_of("0123456789abcdef") != std::string_view::npos ||
       text.find_first_not_of('0') == std::string_view::npos) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "producer_metadata must be {} to {} bytes, so at least {} lower-case "
+                     "{} must be {} to {} bytes, so at least {} lower-case "
                      "hexadecimal digits, not all 0",
-                     runtime::kMinProducerMetadataBytes, runtime::kMaxProducerMetadataBytes,
+                     key, runtime::kMinProducerMetadataBytes, runtime::kMaxProducerMetadataBytes,
                      2 * runtime::kMinProducerMetadataBytes);
   }
   metadata = absl::HexStringToBytes({text.data(), text.size()});
   return OkStatus();
 }
 
-Status ReadProducerId(JsonValue& value, std::string& producer_id) {
+Status ReadProducerId(JsonValue& value, std::string_view key, std::string& producer_id) {
   std::string_view text;
   if (value.get_string().get(text)) {
-    return MakeError(StatusCode::kInvalidArgument, "producer_id must be a string");
+    return MakeError(StatusCode::kInvalidArgument, "{} must be a string", key);
   }
   producer_id = text;
   return OkStatus();
@@ -132,6 +133,7 @@ class OnDemandParser final : public JsonRequestParser {
   StatusOr<runtime::TrainRequest> ParseTrainRequest(std::string& body) override {
     TrainParameters parameters;
     std::string producer_metadata;
+    std::optional<std::string> previous_metadata;
     std::string_view file_rows;
     builder_.Reset(/*hashes_field_values=*/true);
     RETURN_IF_ERROR(ReadRequest(body, [&](std::string_view key, JsonValue& value) {
@@ -148,19 +150,27 @@ class OnDemandParser final : public JsonRequestParser {
         std::vector<float>& weights = parameters.weights.emplace();
         return ReadArray(value, key, [&](JsonValue& item) { return ReadWeight(item, weights); });
       }
-      if (key == "producer_id") return ReadProducerId(value, parameters.producer_id.emplace());
+      if (key == "producer_id") return ReadProducerId(value, key, parameters.producer_id.emplace());
+      if (key == "unless_claimed_by")
+        return ReadProducerId(value, key, parameters.unless_claimed_by.emplace());
+      if (key == "previous_metadata") return ReadMetadata(value, key, previous_metadata.emplace());
       if (key == "file_rows") return ReadScalarText(value, file_rows);
       if (key == "return_scores") return ReadBoolean(value, key, parameters.return_scores);
       if (key == "only_if_first") return ReadBoolean(value, key, parameters.only_if_first);
       if (key == "complete") return ReadBoolean(value, key, parameters.is_complete);
       if (key == "max_step_rows")
         return ReadInteger(value, key, parameters.max_step_rows.emplace());
-      if (key == "producer_metadata") return ReadMetadata(value, producer_metadata);
+      if (key == "producer_metadata") return ReadMetadata(value, key, producer_metadata);
       return MakeUnknownKeyError(key);
     }));
     ASSIGN_OR_RETURN(runtime::TrainRequest request,
                      builder_.BuildTrainRequest(std::move(parameters)));
+    if (previous_metadata && (producer_metadata.empty() || !request.last_sequence)) {
+      return absl::InvalidArgumentError(
+          R"("previous_metadata" needs "producer_metadata" and "last_sequence")");
+    }
     request.producer_metadata = std::move(producer_metadata);
+    request.previous_metadata = std::move(previous_metadata);
     if (!file_rows.empty()) {
       if (request.last_sequence) {
         return absl::InvalidArgumentError(

@@ -204,6 +204,10 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(TrainParameter
   if (!parameters.sequence) return report_missing("sequence");
   if (!parameters.labels) return report_missing("labels");
   RETURN_IF_ERROR(ValidateProducerId(*parameters.producer_id));
+  if (parameters.unless_claimed_by) {
+    RETURN_IF_ERROR(
+        AddContext(ValidateProducerId(*parameters.unless_claimed_by), "unless_claimed_by"));
+  }
   if (*parameters.sequence > runtime::kMaxSequence) {
     return MakeError(StatusCode::kInvalidArgument, "sequence must be at most {}",
                      runtime::kMaxSequence);
@@ -235,6 +239,7 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(TrainParameter
   request.is_complete = parameters.is_complete;
   request.last_sequence = parameters.last_sequence;
   request.no_rollback_after = parameters.no_rollback_after;
+  request.unless_claimed_by = std::move(parameters.unless_claimed_by).value_or("");
   // Weights that are all 1 are the same content as none.
   if (parameters.weights && std::ranges::count(*parameters.weights, 1.0F) != row_count()) {
     request.weights = *std::move(parameters.weights);

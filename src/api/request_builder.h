@@ -31,6 +31,7 @@ struct TrainParameters {
   std::optional<uint64_t> sequence;
   std::optional<uint64_t> last_sequence;
   std::optional<uint64_t> no_rollback_after;
+  std::optional<std::string> unless_claimed_by;
   std::optional<std::string> labels;          // One byte, 0 or 1, for each row.
   std::optional<std::vector<float>> weights;  // Results of ConvertSampleWeight.
   bool return_scores = false;

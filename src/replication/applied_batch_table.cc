@@ -161,9 +161,19 @@ bool AppliedBatchTable::HasProducer(const std::string& producer_id) const {
   return producer != nullptr && producer->range_count() != 0;
 }
 
+std::string AppliedBatchTable::GetMetadata(const std::string& producer_id) const {
+  const auto producer = FindProducer(producer_id);
+  return producer == nullptr ? "" : producer->metadata();
+}
+
+bool AppliedBatchTable::HasAnySequence(const std::string& producer_id,
+                                       SequenceRange sequences) const {
+  const auto producer = FindProducer(producer_id);
+  return producer != nullptr && producer->sequences().Overlaps(sequences);
+}
+
 bool AppliedBatchTable::IsApplied(const wire::Batch& batch) const {
-  const auto producer = FindProducer(batch.producer_id());
-  return producer != nullptr && producer->sequences().Overlaps(GetClaimedSequences(batch));
+  return HasAnySequence(batch.producer_id(), GetClaimedSequences(batch));
 }
 
 bool AppliedBatchTable::MayBeExpiredResend(const wire::Batch& batch) const {

@@ -85,6 +85,9 @@ class AppliedBatchTable {
   const AppliedBatchTablePage* FindPage(uint64_t hash) const;
 
   bool HasProducer(const std::string& producer_id) const;
+  // Empty for an unknown producer.
+  std::string GetMetadata(const std::string& producer_id) const;
+  bool HasAnySequence(const std::string& producer_id, SequenceRange sequences) const;
   // Whether any sequence that `batch` claims is applied.
   bool IsApplied(const wire::Batch& batch) const;
   // For an applied batch without FindAppliedContent: false if it only overlaps other batches.

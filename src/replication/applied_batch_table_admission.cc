@@ -12,6 +12,8 @@ StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) 
                      "applied; query the producer again",
                      batch.no_rollback_after(), version);
   }
+  ASSIGN_OR_RETURN(const bool meets_conditions, CheckProducerConditions(batch));
+  if (!meets_conditions) return false;
   if (batch.has_file_rows()) {
     RETURN_IF_ERROR(applied_batch_table_.learned_rows().CheckSearchIsCurrent(
         batch.file_rows(), applied_batch_table_.rollback_history()));
@@ -37,6 +39,27 @@ StatusOr<bool> AppliedBatchTableAdmission::AdmitBatch(const wire::Batch& batch) 
   producer.sequences.AddRange(GetClaimedSequences(batch));
   if (batch.has_file_rows()) file_rows_.AddBatch(batch);
   return true;
+}
+
+StatusOr<bool> AppliedBatchTableAdmission::CheckProducerConditions(const wire::Batch& batch) const {
+  if (const std::string& other_id = batch.unless_claimed_by(); !other_id.empty()) {
+    const SequenceRange sequences = GetClaimedSequences(batch);
+    if (applied_batch_table_.HasAnySequence(other_id, sequences)) {
+      return MakeError(StatusCode::kAlreadyExists,
+                       "the producer in unless_claimed_by has some of the sequences {} to {}, so "
+                       "nothing was applied",
+                       sequences.first, sequences.last);
+    }
+    const auto other = producers_.find(other_id);
+    if (other != producers_.end() && other->second.sequences.Overlaps(sequences)) return false;
+  }
+  if (!batch.has_previous_metadata()) return true;
+  if (producers_.contains(batch.producer_id())) return false;
+  if (applied_batch_table_.GetMetadata(batch.producer_id()) == batch.previous_metadata())
+    return true;
+  return absl::AlreadyExistsError(
+      "the producer's metadata differs from previous_metadata, so nothing was applied; query the "
+      "producer again");
 }
 
 Status AppliedBatchTableAdmission::CheckLimits(const wire::Batch& batch,

@@ -31,7 +31,7 @@ class AppliedBatchTableAdmission {
       : applied_batch_table_(applied_batch_table) {}
 
   // `batch` must not be applied. Fails with kOutOfRange if it alone would exceed a limit, and with
-  // kAlreadyExists as LearnedRows::CheckSearchIsCurrent does, or for its no_rollback_after. Returns
+  // kAlreadyExists as LearnedRows::CheckSearchIsCurrent does, or for one of its conditions. Returns
   // false if that could happen together with those admitted before, or if it overlaps one of them;
   // it must then wait for a later step.
   StatusOr<bool> AdmitBatch(const wire::Batch& batch);
@@ -49,6 +49,8 @@ class AppliedBatchTableAdmission {
     SequenceSet sequences;
   };
 
+  // Like AdmitBatch, for previous_metadata and unless_claimed_by.
+  StatusOr<bool> CheckProducerConditions(const wire::Batch& batch) const;
   Status CheckLimits(const wire::Batch& batch, AppliedBatchTable::BatchEffect effect,
                      Growth growth) const;
 

@@ -32,6 +32,7 @@ class AppliedProducer {
 
   const std::string& id() const { return id_; }
   uint32_t index() const { return index_; }
+  const std::string& metadata() const { return metadata_; }
   const SequenceSet& sequences() const { return sequences_; }
   size_t range_count() const { return sequences_.range_count(); }
   size_t history_range_count() const { return history_.range_count(); }

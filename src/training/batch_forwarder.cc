@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/error_name.h"
 #include "base/random.h"
+#include "runtime/cluster_version.h"
 #include "storage/log_files.h"
 #include "training/label_runs.h"
 
@@ -149,6 +150,16 @@ void BatchForwarder::LimitProducer(const std::string& producer_id) {
 
 void BatchForwarder::Train(runtime::TrainRequest request,
                            runtime::ReplyHandler<runtime::TrainReply> on_reply) {
+  // An earlier release would ignore both conditions.
+  if ((request.previous_metadata || !request.unless_claimed_by.empty()) &&
+      environment_.GetClusterVersion() < runtime::kClusterVersion5) {
+    if (!versions_.snapshot().record) {
+      return on_reply(absl::UnavailableError("the gateway does not know the cluster version yet"));
+    }
+    return on_reply(absl::InvalidArgumentError(
+        R"("previous_metadata" and "unless_claimed_by" need cluster version 5; run )"
+        "`neurocut cluster finalize-upgrade`"));
+  }
   const size_t byte_count = kBatchHeaderBytes + request.CountBytes() + request.labels.size() +
                             request.producer_id.size() + request.producer_metadata.size();
   WriteQueue& queue = ChooseQueue(request.producer_id, byte_count);
@@ -197,6 +208,8 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   batch.set_sequence(request.sequence);
   if (request.last_sequence) batch.set_last_sequence(*request.last_sequence);
   if (request.no_rollback_after) batch.set_no_rollback_after(*request.no_rollback_after);
+  if (request.previous_metadata) batch.set_previous_metadata(*std::move(request.previous_metadata));
+  batch.set_unless_claimed_by(std::move(request.unless_claimed_by));
   batch.set_only_if_first(request.only_if_first);
   batch.set_producer_metadata(std::move(request.producer_metadata));
   if (request.file_rows) *batch.mutable_file_rows() = *std::move(request.file_rows);

@@ -91,7 +91,10 @@ std::string_view GetFileSourcePrefix(std::string_view producer_id) {
 }  // namespace
 
 BatchQueue::Conditions::Conditions(const wire::Batch& batch)
-    : only_if_first(batch.only_if_first()), file_run(batch.file_rows().run()) {
+    : only_if_first(batch.only_if_first()),
+      file_run(batch.file_rows().run()),
+      unless_claimed_by(batch.unless_claimed_by()) {
+  if (batch.has_previous_metadata()) previous_metadata = batch.previous_metadata();
   if (batch.has_last_sequence()) last_sequence = batch.last_sequence();
   if (batch.has_no_rollback_after()) no_rollback_after = batch.no_rollback_after();
 }

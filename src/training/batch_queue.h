@@ -96,6 +96,8 @@ class BatchQueue {
     uint64_t file_run;
     std::optional<uint64_t> last_sequence;
     std::optional<uint64_t> no_rollback_after;
+    std::optional<std::string> previous_metadata;
+    std::string unless_claimed_by;
   };
   struct Waiter {
     NodeId gateway;

@@ -134,6 +134,20 @@ def test_paused_consumer_cannot_change_its_successors_batches(start_cluster, que
     assert queue.run_consumer(cluster, 50) == ("", 1100)
 
 
+def test_running_consumer_learns_no_offset_that_another_one_has_skipped(start_cluster, queue):
+    cluster = start_cluster(servers=1)
+    queue.append_rows(1000)
+    consumer = queue.start_consumer(cluster, "--batch-rows=3")
+    wait_for_progress(cluster, consumer)
+    consumer.send_signal(signal.SIGSTOP)
+    # The first of the two batches of --first-offset.
+    skip = {"producer_id": "queue/offsets/skipped", "sequence": 900, "last_sequence": 999}
+    cluster.get_gateway().train_batch(skip)
+    consumer.send_signal(signal.SIGCONT)
+    assert wait_for_exit(consumer) == ""
+    assert count_rows(cluster) <= 900
+
+
 def test_consumer_resends_the_batches_that_a_restored_cluster_lacks(start_cluster, queue, tmp_path):
     cluster = start_cluster(servers=1)
     assert queue.run_consumer(cluster, 130) == ("", 130)

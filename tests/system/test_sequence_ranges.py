@@ -31,6 +31,33 @@ def fetch_ranges(gateway, key="ranges", producer_id="stream"):
     return [(item["first"], item["last"]) for item in ranges]
 
 
+def test_conditions_on_metadata_and_on_another_producer(start_cluster):
+    gateway = start_cluster(servers=1).get_gateway()
+
+    def make_chained_range(first, previous_digit, digit):
+        metadata = {"previous_metadata": previous_digit * 32, "producer_metadata": digit * 32}
+        return make_range(first, first + 9) | metadata
+
+    assert send_batch(gateway, make_range(100, 100)) == "applied"
+    assert send_batch(gateway, make_chained_range(10, "1", "2")) == "batch_conflict"
+    for expected in "applied", "duplicate":
+        assert send_batch(gateway, make_chained_range(0, "", "1")) == expected
+    assert send_batch(gateway, make_chained_range(10, "1", "2")) == "applied"
+    assert gateway.fetch_json("/v1/producers/stream")["metadata"] == "2" * 32
+    for invalid in {"previous_metadata": "2" * 32}, {"unless_claimed_by": ""}:
+        assert send_batch(gateway, make_range(20, 29) | invalid) == "invalid_argument"
+
+    with ThreadPoolExecutor(2) as pool:
+        for first in range(200, 400, 20):
+            batches = [
+                make_range(first + offset, first + offset + 9, producer_id=own_id)
+                | {"unless_claimed_by": other_id}
+                for own_id, other_id, offset in (("a", "b", 0), ("b", "a", 9))
+            ]
+            outcomes = pool.map(lambda batch: send_batch(gateway, batch), batches)
+            assert sorted(outcomes) == ["applied", "batch_conflict"]
+
+
 def test_only_an_exact_resend_may_overlap(start_cluster):
     cluster = start_cluster(servers=1, gateways=2)
     gateway = cluster.get_gateway()

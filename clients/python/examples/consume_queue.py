@@ -8,6 +8,7 @@ line is an offset without a message, like a transaction marker or a compacted me
 """
 
 import argparse
+import functools
 import itertools
 import json
 from collections.abc import Iterable, Iterator
@@ -95,11 +96,18 @@ class Consumer:
             yield from itertools.islice(lines, offsets.stop - offsets.start)
 
     def send_lines(
-        self, generation: int | str, offsets: range, lines: list[bytes], plan: Plan
+        self,
+        generation: int | str,
+        offsets: range,
+        lines: list[bytes],
+        plan: Plan,
+        unless_claimed_by: int | str | None = None,
     ) -> None:
+        """`unless_claimed_by` is a generation. With it, no offset is both learned and skipped."""
         rows = [json.loads(line) for line in lines if line.strip()]
         labels = [row.pop(LABEL_FIELD) for row in rows]
-        self._client.train_batch(
+        send_batch = functools.partial(
+            self._client.train_batch,
             self.get_producer_id(generation),
             offsets.start,
             rows,
@@ -108,12 +116,20 @@ class Consumer:
             no_rollback_after=plan.version,
             complete=self._is_complete,
         )
+        other_id = None if unless_claimed_by is None else self.get_producer_id(unless_claimed_by)
+        try:
+            send_batch(unless_claimed_by=other_id)
+        except NeurocutError as error:
+            if error.code != "invalid_argument" or '"unless_claimed_by"' not in str(error):
+                raise
+            send_batch()  # The cluster version is below 5.
 
     def consume_offsets(self, generation: int, offsets: range, plan: Plan) -> int:
         """Returns the first offset that the queue does not have, or else `offsets.stop`."""
         start, remaining_lines = offsets.start, self.read_lines(offsets)
         while lines := list(itertools.islice(remaining_lines, self._batch_rows)):
-            self.send_lines(generation, range(start, start + len(lines)), lines, plan)
+            batch_offsets = range(start, start + len(lines))
+            self.send_lines(generation, batch_offsets, lines, plan, SKIPPED_GENERATION)
             start += len(lines)
         return start
 
@@ -133,13 +149,12 @@ class Consumer:
 
     def record_skipped_offsets(self, first_offset: int, plan: Plan) -> bool:
         """Lists the due offsets before `first_offset` as skipped, and returns whether any were."""
-        due_offsets = [*plan.undone_offsets, range(plan.next_offset, END_OFFSET)]
-        ranges = subtract_ranges(
-            due_offsets, [*plan.skipped_offsets, range(first_offset, END_OFFSET)]
-        )
-        for offsets in ranges:
-            self.send_lines(SKIPPED_GENERATION, offsets, [], plan)
-        return bool(ranges)
+        due_offsets = plan.undone_offsets | {range(plan.next_offset, END_OFFSET): 0}
+        excluded_offsets = [*plan.skipped_offsets, range(first_offset, END_OFFSET)]
+        for due_range, generation in due_offsets.items():
+            for offsets in subtract_ranges([due_range], excluded_offsets):
+                self.send_lines(SKIPPED_GENERATION, offsets, [], plan, generation)
+        return bool(subtract_ranges(due_offsets, excluded_offsets))
 
     def consume_queue(self, first_offset: int | None, undone_action: str | None) -> None:
         """`undone_action` applies only to the offsets that are undone at the start."""

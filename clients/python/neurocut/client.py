@@ -216,6 +216,7 @@ class Client:
         weights: Iterable[object] | None = None,
         last_sequence: int | None = None,
         no_rollback_after: int | None = None,
+        unless_claimed_by: str | None = None,
         return_scores: bool = False,
         complete: bool = False,
     ) -> Acknowledgement:
@@ -231,7 +232,8 @@ class Client:
 
         With `last_sequence`, the batch claims every sequence up to that one, and may have no rows.
         If it overlaps another applied batch, it applies nothing and raises one of the first two.
-        It also raises "batch_conflict" if a rollback has a version above `no_rollback_after`.
+        It also raises "batch_conflict" if a rollback has a version above `no_rollback_after`, or if
+        the producer `unless_claimed_by` has one of the sequences.
         """
         body = self._encode_rows(rows) | {
             "producer_id": producer_id,
@@ -243,6 +245,8 @@ class Client:
             body["weights"] = convert_weights(weights)
         if complete:
             body["complete"] = True
+        if unless_claimed_by is not None:
+            body["unless_claimed_by"] = unless_claimed_by
         options = {"last_sequence": last_sequence, "no_rollback_after": no_rollback_after}
         body |= {
             key: convert_value(key, value) for key, value in options.items() if value is not None

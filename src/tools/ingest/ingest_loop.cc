@@ -213,10 +213,8 @@ Status IngestLoop::SendBatches(TimePoint now) {
   }
   DeclareConcentratedBatches(batches);
   for (StreamBatch& batch : batches) {
-    const std::string producer_id =
-        parts_.context.record.GetProducerId(batch.partition_index, batch.segment.generation);
-    parts_.batch_client.EnqueuePost("/v1/train",
-                                    batch.MakeRequestBody(producer_id, parts_.context.options));
+    parts_.batch_client.EnqueuePost(
+        "/v1/train", batch.MakeRequestBody(parts_.context.record, parts_.context.options));
     in_flight_batches_.push_back(std::move(batch));
   }
   return OkStatus();

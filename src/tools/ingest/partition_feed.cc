@@ -48,8 +48,8 @@ Status PartitionFeed::PrepareReading() {
   if (segments_.empty()) return OpenFeed();
   if (const Segment segment = segments_.front(); segment.is_skipped) {
     ASSIGN_OR_RETURN(read_mark_, FetchReadMark(context_.brokers, partition_, segment.offsets.end));
-    RETURN_IF_ERROR(context_.record.RecordSkippedOffsets(partition_.index, segment.offsets,
-                                                         no_rollback_after_));
+    RETURN_IF_ERROR(
+        context_.record.RecordSkippedOffsets(partition_.index, segment, no_rollback_after_));
     open_batch_.skipped_offset_count += segment.offsets.end - segment.offsets.begin;
     FinishBatchAt(segment.offsets.end);
     return OkStatus();
@@ -73,6 +73,8 @@ Status PartitionFeed::OpenFeed() {
   if (is_undecided) return MakeRollbackError(context_);
   segments_ = std::move(plan.segments);
   no_rollback_after_ = plan.no_rollback_after;
+  unmarked_offset_ = acknowledged_metadata_offset_ = plan.unmarked_offset;
+  acknowledged_metadata_ = std::move(plan.metadata);
   applied_end_offset_ = open_batch_end_ = segments_.front().offsets.begin;
   first_retained_offset_ = std::min(first_retained_offset_, plan.retained_offsets.begin);
   end_offset_ = plan.retained_offsets.end;
@@ -295,6 +297,12 @@ void PartitionFeed::WriteDeadLetters() {
   retry_time_ = BootClock::now() + kRetryDelay;
 }
 
+bool PartitionFeed::HasUnsentBatch(TimePoint now) const {
+  const bool may_pipeline = !has_failed_batch_ && context_.record.UsesConditions(now);
+  return !unsent_batches_.empty() && unwritten_letters_.empty() && now >= retry_time_ &&
+         (in_flight_count_ == 0 || may_pipeline);
+}
+
 std::optional<StreamBatch> PartitionFeed::TakeUnsentBatch(TimePoint now) {
   if (!HasUnsentBatch(now)) return std::nullopt;
   unwritten_letters_ = std::exchange(unsent_batches_.front().dead_letters, {});
@@ -302,7 +310,16 @@ std::optional<StreamBatch> PartitionFeed::TakeUnsentBatch(TimePoint now) {
   if (!unwritten_letters_.empty()) return std::nullopt;
   StreamBatch batch = std::move(unsent_batches_.front());
   unsent_batches_.pop_front();
-  ++in_flight_count_;
+  batch.is_pipelined = in_flight_count_++ > 0;
+  if (!batch.is_pipelined) {
+    has_failed_batch_ = false;
+    sent_metadata_ = acknowledged_metadata_;
+  }
+  batch.has_conditions = context_.record.UsesConditions(now);
+  batch.previous_metadata.reset();
+  if (batch.has_conditions && ReplacesMetadata(batch)) {
+    batch.previous_metadata = std::exchange(sent_metadata_, batch.MakeMetadata(context_.options));
+  }
   return batch;
 }
 
@@ -315,15 +332,24 @@ Status PartitionFeed::HandleOutcome(StreamBatch batch, const Status& outcome, bo
     if (join_ != nullptr) {
       for (const StreamRow& row : batch.rows) join_->RecordLearnedRow(row.transaction);
     }
+    if (ReplacesMetadata(batch) && batch.segment.offsets.end > acknowledged_metadata_offset_) {
+      acknowledged_metadata_ = batch.MakeMetadata(context_.options);
+      acknowledged_metadata_offset_ = batch.segment.offsets.end;
+    }
     applied_end_offset_ = std::max(applied_end_offset_, batch.segment.offsets.end);
     if (!segments_.empty() && unsent_batches_.empty()) transient_error_ = OkStatus();
     plan_time_ = BootClock::now();
     return OkStatus();
   }
   if (segments_.empty()) return OkStatus();  // The next plan includes its offsets.
+  has_failed_batch_ = true;
   if (IsTransient(outcome)) {
     batch.is_resent = true;
     DelayBatch(std::move(batch), outcome);
+    return OkStatus();
+  }
+  if (batch.has_conditions && context_.record.HandleUnsupportedConditions(outcome)) {
+    RequeueBatch(std::move(batch));
     return OkStatus();
   }
   // A gateway without cluster version 5 lacks that key, so this 400 says nothing of the rows.
@@ -342,8 +368,14 @@ Status PartitionFeed::HandleOutcome(StreamBatch batch, const Status& outcome, bo
                      offsets.begin, offsets.end - 1, GetMessage(outcome)));
     return OkStatus();
   }
-  if (absl::IsAlreadyExists(outcome)) return CloseAfterError(HandleConflict(batch));
-  return CloseAfterError(HandleRefusal(std::move(batch), outcome));
+  if (!absl::IsAlreadyExists(outcome)) {
+    return CloseAfterError(HandleRefusal(std::move(batch), outcome));
+  }
+  if (!batch.is_pipelined || !batch.previous_metadata)
+    return CloseAfterError(HandleConflict(batch));
+  // Its predecessor may have failed, or have been overtaken.
+  RequeueBatch(std::move(batch));
+  return OkStatus();
 }
 
 Status PartitionFeed::HandleConflict(const StreamBatch& batch) {
@@ -365,8 +397,8 @@ Status PartitionFeed::HandleRefusal(StreamBatch batch, const Status& refusal) {
     return refusal;
   }
   if (batch.rows.size() > 1) {
-    unsent_batches_.push_front(batch.SplitOffSecondHalf());
-    unsent_batches_.push_front(std::move(batch));
+    RequeueBatch(batch.SplitOffSecondHalf());
+    RequeueBatch(std::move(batch));
     return OkStatus();
   }
   // This fails too if the cause is not the row, but another cluster or lost commits.
@@ -379,15 +411,19 @@ Status PartitionFeed::HandleRefusal(StreamBatch batch, const Status& refusal) {
   }
   batch.rows.clear();
   batch.dead_letters.push_back(std::move(letter));
-  unsent_batches_.push_front(std::move(batch));
+  RequeueBatch(std::move(batch));
   return OkStatus();
 }
 
-void PartitionFeed::DelayBatch(StreamBatch batch, const Status& error) {
+void PartitionFeed::RequeueBatch(StreamBatch batch) {
   const auto successor = std::ranges::find_if(unsent_batches_, [&](const StreamBatch& other) {
     return batch.segment.GetOrder() < other.segment.GetOrder();
   });
   unsent_batches_.insert(successor, std::move(batch));
+}
+
+void PartitionFeed::DelayBatch(StreamBatch batch, const Status& error) {
+  RequeueBatch(std::move(batch));
   transient_error_ = error;
   // A full training queue drains within a few steps.
   retry_time_ = BootClock::now() + (absl::IsResourceExhausted(error) ? 20ms : kRetryDelay);

@@ -38,9 +38,7 @@ class PartitionFeed {
 
   // Discards what has been read but not sent. The feed then opens again.
   void CloseFeed();
-  bool HasUnsentBatch(TimePoint now) const {
-    return !unsent_batches_.empty() && unwritten_letters_.empty() && now >= retry_time_;
-  }
+  bool HasUnsentBatch(TimePoint now) const;
   // The messages below `offset` were sent before a query that confirmed the model's fields.
   void set_field_check_offset(int64_t offset) { field_check_offset_ = offset; }
   bool NeedsFieldCheck(TimePoint now) const {
@@ -89,6 +87,11 @@ class PartitionFeed {
   void WriteDeadLetters();
   Status HandleConflict(const StreamBatch& batch);
   Status HandleRefusal(StreamBatch batch, const Status& refusal);
+  bool ReplacesMetadata(const StreamBatch& batch) const {
+    return batch.segment.generation == 0 && batch.segment.offsets.begin >= unmarked_offset_ &&
+           !batch.read_mark.empty();
+  }
+  void RequeueBatch(StreamBatch batch);
   void DelayBatch(StreamBatch batch, const Status& error);
 
   IngestContext& context_;
@@ -110,6 +113,14 @@ class PartitionFeed {
   std::deque<StreamBatch> unsent_batches_;
   std::vector<DeadLetter> unwritten_letters_;  // No batch is sent while there are any.
   size_t in_flight_count_ = 0;
+  bool has_failed_batch_ = false;  // Since the last time at which none was in flight.
+  // Each batch from unmarked_offset_ on requires the metadata of its predecessor. So if another
+  // client's claim refuses one, the pipelined ones behind it fail too, and their marks hide
+  // nothing.
+  int64_t unmarked_offset_ = 0;
+  std::string acknowledged_metadata_;
+  int64_t acknowledged_metadata_offset_ = 0;  // The end of its batch.
+  std::string sent_metadata_;                 // What the batches in flight will leave.
 
   Status transient_error_;
   Status stop_cause_;

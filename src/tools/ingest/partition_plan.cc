@@ -42,16 +42,10 @@ Status CheckRetained(const std::deque<Segment>& segments, int64_t first_retained
 
 // Any client with the train right can claim a producer's sequences, but it stores no read mark.
 Status CheckClaimsWereRead(IngestContext& context, const TopicPartition& partition,
-                           const PartitionPlan& plan, OffsetRange retained) {
-  // The query follows that of the plan, so the mark covers all batches that the plan reflects.
-  ASSIGN_OR_RETURN(const auto producers,
-                   FetchProducers(context.cluster,
-                                  std::array{context.record.GetProducerId(partition.index, 0)}));
-  const std::string& metadata = producers.front().metadata;
+                           const PartitionPlan& plan, int64_t mark_end_offset,
+                           OffsetRange retained) {
   OffsetRanges explained = context.options.GetSkippedOffsets(partition);
-  if (metadata.size() >= sizeof(ReadMark)) {
-    explained.push_back({0, ByteReader(metadata).ReadValue<ReadMark>().GetEndOffset()});
-  }
+  if (mark_end_offset > 0) explained.push_back({0, mark_end_offset});
   for (const Segment& segment : plan.segments) explained.push_back(segment.offsets);
   // Transaction markers and compacted offsets are claimed without a mark.
   for (const OffsetRange range : SubtractRanges({retained}, explained)) {
@@ -102,8 +96,17 @@ StatusOr<CheckedPlan> FetchCheckedPlan(IngestContext& context, int32_t partition
     return context.record.MakeRecreatedError(
         partition, fmt::format("ends before offset {}, which was learned", next_offset - 1));
   }
-  RETURN_IF_ERROR(CheckClaimsWereRead(context, partition, plan, after));
-  CheckedPlan checked{MarkSkippedSegments(plan, partition_index, options), plan.version, after};
+  // The query follows that of the plan, so the mark covers all batches that the plan reflects.
+  ASSIGN_OR_RETURN(const auto producers,
+                   FetchProducers(context.cluster,
+                                  std::array{context.record.GetProducerId(partition_index, 0)}));
+  const std::string& metadata = producers.front().metadata;
+  const int64_t mark_end_offset = metadata.size() < sizeof(ReadMark)
+                                      ? 0
+                                      : ByteReader(metadata).ReadValue<ReadMark>().GetEndOffset();
+  RETURN_IF_ERROR(CheckClaimsWereRead(context, partition, plan, mark_end_offset, after));
+  CheckedPlan checked{MarkSkippedSegments(plan, partition_index, options), plan.version, after,
+                      metadata, std::min(mark_end_offset, plan.segments.back().offsets.begin)};
   if (plan.HasUndoneOffsets()) {
     const std::optional<RollbackDecision>& decision = options.rollback_decision;
     // A restored cluster reuses versions, so an earlier incident's version may be a higher one.

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <string>
 
 #include "tools/ingest/ingest_context.h"
 
@@ -16,6 +17,9 @@ struct CheckedPlan {
   std::deque<Segment> segments;  // The brokers retain all that are not skipped.
   uint64_t no_rollback_after = 0;
   OffsetRange retained_offsets;
+  std::string metadata;  // Of generation 0.
+  // From this offset on, each batch of generation 0 replaces that metadata.
+  int64_t unmarked_offset = 0;
 };
 
 // Fails for good after a rollback without a decision, for deleted offsets that are not skipped, for

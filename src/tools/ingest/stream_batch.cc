@@ -60,17 +60,29 @@ void DeclareConcentratedBatches(std::span<StreamBatch> batches) {
   }
 }
 
-std::string StreamBatch::MakeRequestBody(const std::string& producer_id,
+std::string StreamBatch::MakeMetadata(const IngestOptions& options) const {
+  if (read_mark.empty()) return "";
+  return std::string(ViewBytes(std::array{read_mark})) +
+         options.table.weight_column.substr(0, kMaxStoredWeightFieldBytes);
+}
+
+std::string StreamBatch::MakeRequestBody(const StreamRecord& record,
                                          const IngestOptions& options) const {
+  const std::string producer_id = record.GetProducerId(partition_index, segment.generation);
   // With max_step_rows 1, pipelined batches of a partition never share a step.
   std::string body =
       fmt::format(R"({{"producer_id":"{}","sequence":{},"last_sequence":{},"no_rollback_after":{},)"
                   R"("max_step_rows":1,)",
                   producer_id, segment.offsets.begin, segment.offsets.end - 1, no_rollback_after);
   if (!read_mark.empty()) {
-    std::string metadata(ViewBytes(std::array{read_mark}));
-    metadata += options.table.weight_column.substr(0, kMaxStoredWeightFieldBytes);
-    body += fmt::format(R"("producer_metadata":"{}",)", absl::BytesToHexString(metadata));
+    body +=
+        fmt::format(R"("producer_metadata":"{}",)", absl::BytesToHexString(MakeMetadata(options)));
+  }
+  if (previous_metadata) {
+    body += fmt::format(R"("previous_metadata":"{}",)", absl::BytesToHexString(*previous_metadata));
+  }
+  if (has_conditions && !segment.is_skipped) {
+    body += fmt::format(R"("unless_claimed_by":"{}",)", record.GetSkipProducerId(partition_index));
   }
   if (is_complete || options.are_rows_complete) body += R"("complete":true,)";
   body += R"("transactions":[)";
@@ -98,7 +110,9 @@ StreamBatch StreamBatch::SplitOffSecondHalf() {
   const auto middle = rows.begin() + rows.size() / 2;
   StreamBatch second{partition_index, segment, no_rollback_after, read_mark};
   second.is_complete = is_complete;
-  segment.offsets.end = second.segment.offsets.begin = middle->message.offset();
+  const KafkaMessage& last_message = std::prev(middle)->message;
+  segment.offsets.end = second.segment.offsets.begin = last_message.offset() + 1;
+  read_mark = ReadMark::Create(&last_message);
   second.rows.assign(std::move_iterator(middle), std::move_iterator(rows.end()));
   rows.erase(middle, rows.end());
   return second;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,7 +17,9 @@ struct StreamRow {
 };
 
 struct StreamBatch {
-  std::string MakeRequestBody(const std::string& producer_id, const IngestOptions& options) const;
+  // Empty without a read mark.
+  std::string MakeMetadata(const IngestOptions& options) const;
+  std::string MakeRequestBody(const StreamRecord& record, const IngestOptions& options) const;
   // Requires at least two rows. Keeps the first half of the rows, and returns the second.
   StreamBatch SplitOffSecondHalf();
   void AddToCounts(IngestCounts& counts) const;
@@ -30,6 +33,10 @@ struct StreamBatch {
   std::vector<DeadLetter> dead_letters;
   uint64_t empty_message_count = 0;
   uint64_t skipped_offset_count = 0;
+  // These describe its last request. Without conditions, previous_metadata is absent.
+  bool has_conditions = false;
+  std::optional<std::string> previous_metadata;
+  bool is_pipelined = false;  // It was sent before an earlier batch's outcome was known.
   bool is_resent = false;
   bool is_complete = false;  // See DeclareConcentratedBatches.
 };

@@ -20,6 +20,7 @@ constexpr std::string_view kNewStreamAdvice =
     "all messages of all partitions are new, and otherwise with a --start-time after the learned "
     "ones";
 constexpr const char* kAnyStreamProducerId = "kafka::any";
+constexpr Duration kConditionRetryInterval = 10s;
 
 OffsetRanges ConvertRanges(const std::vector<ProducerDescription::Range>& sequences) {
   OffsetRanges ranges;
@@ -268,21 +269,42 @@ StatusOr<PartitionPlan> StreamRecord::FetchPlan(int32_t partition_index) {
     ASSIGN_OR_RETURN(generations.emplace_back(), FetchProducer(producer_id));
   } while (HasUndoneRanges(generations.back()));
   ASSIGN_OR_RETURN(const ProducerDescription skipped,
-                   FetchProducer(GetProducerId(partition_index, 0) + ":skipped"));
+                   FetchProducer(GetSkipProducerId(partition_index)));
   return PlanPartition(start.ranges.empty() ? 0 : ConvertRanges(start.ranges).front().end,
                        generations, ConvertRanges(skipped.ranges));
 }
 
-Status StreamRecord::RecordSkippedOffsets(int32_t partition_index, OffsetRange offsets,
+Status StreamRecord::RecordSkippedOffsets(int32_t partition_index, const Segment& segment,
                                           uint64_t no_rollback_after) {
-  const std::string producer_id = GetProducerId(partition_index, 0) + ":skipped";
+  const OffsetRange offsets = segment.offsets;
+  const std::string producer_id = GetSkipProducerId(partition_index);
+  std::string conditions = fmt::format(R"(,"no_rollback_after":{})", no_rollback_after);
+  const bool uses_conditions = UsesConditions(BootClock::now());
+  if (uses_conditions) {
+    conditions += fmt::format(R"(,"unless_claimed_by":"{}")",
+                              GetProducerId(partition_index, segment.generation));
+  }
   ASSIGN_OR_RETURN(ProducerDescription producer, FetchProducer(producer_id));
   for (const OffsetRange range : SubtractRanges({offsets}, ConvertRanges(producer.ranges))) {
-    RETURN_IF_ERROR(ClaimSequences(producer_id, range.begin, range.end - 1, "", no_rollback_after));
+    const Status status = ClaimSequences(producer_id, range.begin, range.end - 1, "", conditions);
+    if (uses_conditions && HandleUnsupportedConditions(status)) {
+      return RecordSkippedOffsets(partition_index, segment, no_rollback_after);
+    }
+    RETURN_IF_ERROR(status);
   }
   ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
   if (SubtractRanges({offsets}, ConvertRanges(producer.ranges)).empty()) return OkStatus();
   return absl::UnavailableError("a rollback or another process has changed the skipped offsets");
+}
+
+bool StreamRecord::HandleUnsupportedConditions(const Status& error) {
+  const std::string_view message = GetMessage(error);
+  if (!absl::IsInvalidArgument(error) ||
+      !(message.contains(R"("previous_metadata")") || message.contains(R"("unless_claimed_by")"))) {
+    return false;
+  }
+  condition_retry_time_ = BootClock::now() + kConditionRetryInterval;
+  return true;
 }
 
 std::string StreamRecord::GetProducerId(int32_t partition_index, uint32_t generation) const {
@@ -310,10 +332,10 @@ StatusOr<ProducerDescription> StreamRecord::FetchProducer(const std::string& pro
 
 Status StreamRecord::ClaimSequences(const std::string& producer_id, int64_t first_sequence,
                                     int64_t last_sequence, std::string_view metadata,
-                                    std::optional<uint64_t> no_rollback_after) {
+                                    std::string_view conditions) {
   std::string body = fmt::format(R"({{"producer_id":"{}","sequence":{},"last_sequence":{})",
                                  producer_id, first_sequence, last_sequence);
-  if (no_rollback_after) body += fmt::format(R"(,"no_rollback_after":{})", *no_rollback_after);
+  body += conditions;
   if (!metadata.empty()) {
     body += fmt::format(R"(,"producer_metadata":"{}")",
                         absl::BytesToHexString({metadata.data(), metadata.size()}));

@@ -5,13 +5,15 @@
 //   kafka:NAME                   Its metadata identifies the broker cluster.
 //   kafka:NAME:P:start           Claims the offsets that were deleted before the stream began.
 //   kafka:NAME:P:skipped         Claims the offsets that --skip-offsets and --skip-undone have
-//                                skipped, so that no replay learns them.
+//                                skipped, so that no replay learns them. Through
+//                                unless_claimed_by, an offset is either learned or recorded here.
 //   kafka:NAME:P:first           Its metadata identifies the partition by an early message.
 //   kafka:NAME:labels:P:first    The same for a partition of the labels topic.
 //   kafka:NAME:labels:T:P:first  The same with --labels-complete-from, whose Unix time is T.
 //   kafka:NAME:P                 Generation 0: the offsets are its sequences. Its metadata is the
 //                                ReadMark of its highest batch, followed by the first
 //                                kMaxStoredWeightFieldBytes of that batch's weight field, if any.
+//                                Through previous_metadata, no mark passes another client's claim.
 //   kafka:NAME:P:G               Generation G: offsets that rollbacks have undone in all before it.
 //                                A pause of generation 0 applies to it too.
 #pragma once
@@ -21,6 +23,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "runtime/producer_metadata.h"
 #include "tools/client/blocking_client.h"
 #include "tools/file_training/cluster_queries.h"
@@ -92,12 +95,21 @@ class StreamRecord {
   Status CheckLearnedMessages(int32_t partition_index);
   Status CheckReadMark(const TopicPartition& partition, const ReadMark& mark, int64_t end_offset);
   StatusOr<PartitionPlan> FetchPlan(int32_t partition_index);
-  // Call it before `offsets` are claimed. It fails transiently after a rollback above
-  // `no_rollback_after`.
-  Status RecordSkippedOffsets(int32_t partition_index, OffsetRange offsets,
+  // Call it before `segment` is claimed. It fails transiently if another process has claimed some
+  // of it, or after a rollback above `no_rollback_after`.
+  Status RecordSkippedOffsets(int32_t partition_index, const Segment& segment,
                               uint64_t no_rollback_after);
 
+  // Whether batches should have previous_metadata and unless_claimed_by, which need cluster
+  // version 5.
+  bool UsesConditions(TimePoint now) const { return now >= condition_retry_time_; }
+  // Returns whether `error` is a refusal of those keys. They are then omitted for some time.
+  bool HandleUnsupportedConditions(const Status& error);
+
   std::string GetProducerId(int32_t partition_index, uint32_t generation) const;
+  std::string GetSkipProducerId(int32_t partition_index) const {
+    return GetProducerId(partition_index, 0) + ":skipped";
+  }
   Status MakeRecreatedError(const TopicPartition& partition, std::string_view evidence) const;
 
  private:
@@ -109,9 +121,10 @@ class StreamRecord {
     return ClaimSequences(producer_id, 0, last_sequence, metadata);
   }
   // Sends a batch without rows, which changes nothing if one of the sequences is applied.
+  // `conditions` are further members of its JSON object, each after a comma.
   Status ClaimSequences(const std::string& producer_id, int64_t first_sequence,
                         int64_t last_sequence, std::string_view metadata,
-                        std::optional<uint64_t> no_rollback_after = std::nullopt);
+                        std::string_view conditions = "");
 
   const IngestOptions& options_;
   BlockingClient& client_;
@@ -119,6 +132,7 @@ class StreamRecord {
   std::optional<StreamOptions> stored_options_;  // Set by a successful CheckOptions.
   bool has_changed_options_ = false;
   uint64_t checked_rollback_version_ = 0;  // It has left no undone offsets.
+  TimePoint condition_retry_time_ = kDistantPast;
 };
 
 // Whether the same action may succeed later, with no change of this process's options.

@@ -194,7 +194,6 @@ def test_offsets_of_another_client_after_deleted_offsets_stop_ingest(stream):
     assert find_skip_option(stream.run_ingest(exit_status=1)) == "payments:0:10-14"
 
 
-@pytest.mark.xfail(strict=True, raises=SkippedMessagesError, reason="a later batch hides it")
 def test_short_claim_ahead_of_a_busy_stream_is_noticed(stream):
     (partition,) = stream.broker.create_topic("payments")
     partition.append_values(stream.rows.create_rows(20_000))
@@ -215,9 +214,9 @@ def test_short_claim_ahead_of_a_busy_stream_is_noticed(stream):
             ),
             "ingest exits or passes the claim",
         )
-        if ingest.process.poll() is None:
-            raise SkippedMessagesError
-        skip_arguments.append(f"--skip-offsets={find_skip_option(ingest.wait_for_exit(1))}")
+        assert ingest.process.poll() is not None
+        assert find_skip_option(ingest.wait_for_exit(1)) == f"payments:0:{offset}-{offset}"
+        skip_arguments.append(f"--skip-offsets=payments:0:{offset}-{offset}")
 
 
 @pytest.mark.xfail(strict=True, raises=SkippedMessagesError, reason="there are no topic ids")

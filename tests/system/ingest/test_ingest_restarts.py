@@ -1,11 +1,21 @@
 """What a run of `neurocut ingest` inherits from earlier runs of its stream."""
 
+import contextlib
+import os
 import re
+import signal
 import time
 
+import pytest
+from harness.cluster import Cluster
+from harness.ingest import ROW_TRACKING_MODEL, Stream
+from harness.kafka_broker import ScriptedBroker
 from harness.kafka_cluster import REQUEST_KEYS
 from harness.late_labels import DAY, START
+from harness.processes import BINARY
 from harness.tables import write_table
+
+RELEASED_BINARY = BINARY.parents[1] / "releases/622ba7d2/neurocut"
 
 
 def roll_back_and_replay(stream):
@@ -76,6 +86,68 @@ def test_replay_learns_the_offsets_of_a_skip_that_was_never_applied(stream):
     stream.run_ingest()
     roll_back_and_replay(stream)
     stream.check_model()
+
+
+def start_suspended_ingest(stream, **options):
+    """Returns a process that has its plan and its first batch, and that SIGSTOP has suspended."""
+    stream.cluster.run_client("training", "pause", producer="kafka:payments:0")
+    ingest = stream.start_ingest(until_end=True, step_rows=5, **options)
+    ingest.wait_for_output("Retrying: .*paused")
+    ingest.process.send_signal(signal.SIGSTOP)
+    stream.cluster.run_client("training", "resume", producer="kafka:payments:0")
+    return ingest
+
+
+def test_skip_is_not_recorded_for_offsets_that_another_process_has_learned(stream):
+    (partition,) = stream.broker.create_topic("payments")
+    partition.append_values(stream.rows.create_rows(20))
+    ingest = start_suspended_ingest(stream, skip_offsets="payments:0:15-19")
+    stream.run_ingest(step_rows=5)
+    ingest.process.send_signal(signal.SIGCONT)
+    ingest.wait_for_exit(0)
+    roll_back_and_replay(stream)
+    stream.check_model()
+
+
+def test_running_process_learns_no_offset_whose_skip_another_one_has_recorded(stream):
+    (partition,) = stream.broker.create_topic("payments")
+    rows = stream.rows.create_rows(20)
+    partition.append_values(rows)
+    ingest = start_suspended_ingest(stream)
+    skip = {"producer_id": "kafka:payments:0:skipped", "sequence": 3, "last_sequence": 7}
+    stream.cluster.get_gateway().train_batch(skip)
+    ingest.process.send_signal(signal.SIGCONT)
+    ingest.wait_for_exit(0)
+    stream.rows.exclude_rows(rows[3:8])
+    stream.check_model()
+
+
+def test_stream_continues_in_each_phase_of_an_upgrade(manage_cluster, tmp_path):
+    """Before the finalization, the gateways refuse the conditions of a batch."""
+    if not RELEASED_BINARY.exists() and not os.environ.get("CI"):
+        pytest.skip("needs `scripts/build-release 622ba7d2`")
+    model = tmp_path / "model.toml"
+    model.write_text(ROW_TRACKING_MODEL)
+    cluster = manage_cluster(Cluster(tmp_path / "data", RELEASED_BINARY))
+    cluster.start(model=model, servers=1, port=0)
+    with contextlib.ExitStack() as resources:
+        stream = Stream(cluster, resources.enter_context(ScriptedBroker()), tmp_path, resources)
+        (partition,) = stream.broker.create_topic("payments")
+
+        def learn_rows(skipped_index):
+            offset, rows = partition.end_offset + skipped_index, stream.rows.create_rows(30)
+            partition.append_values(rows)
+            stream.run_ingest(step_rows=5, skip_offsets=f"payments:0:{offset}")
+            stream.rows.exclude_rows([rows[skipped_index]])
+            stream.check_model()
+
+        learn_rows(skipped_index=0)
+        cluster.stop()
+        cluster.binary = BINARY
+        cluster.start()
+        learn_rows(skipped_index=12)
+        cluster.run_client("cluster", "finalize-upgrade")
+        learn_rows(skipped_index=12)
 
 
 def test_stream_without_learned_rows_repeats_no_file_that_was_trained_since(stream, tmp_path):

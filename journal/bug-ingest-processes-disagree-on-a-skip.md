@@ -1,0 +1,15 @@
+# One process skipped the offsets that another one learned
+
+- **Found by** a model that read [the fix of withdrawn skips](bug-ingest-withdrawn-skip.md).
+- **Symptom.** Two `ingest` processes read one partition, and one had `--skip-offsets`. In either order, the offsets were both learned and recorded as skipped, so a replay omitted them. `consume_queue.py` had the same race.
+- **Cause.** The record and the learned batch belong to different producers, and each process checked the other producer only when it made its plan.
+- **Fix.** Both batches have `unless_claimed_by` with the other producer, so the coordinator applies only one of them. The other process plans again.
+- **Tests.** `test_skip_is_not_recorded_for_offsets_that_another_process_has_learned`, `test_running_process_learns_no_offset_whose_skip_another_one_has_recorded` and `test_running_consumer_learns_no_offset_that_another_one_has_skipped`.
+
+| Rejected on paper | Why |
+|---|---|
+| Claim the offsets first, and then record the skip | A crash between them lets a replay learn the skipped rows. |
+| Retract the record after a conflict | A crash prevents it, and the conflict may be with a process that has completed the skip. |
+| A rule in the coordinator for the names `kafka:...:skipped` | It would not serve other consumers. |
+
+**Cost.** A batch's header has one more producer id, and its admission one more lookup. The race remains until the upgrade to cluster version 5 is finalized, and with a process of an earlier release.
