@@ -6,7 +6,7 @@ that load at once. `neurocut bench` trains and scores meanwhile, and its history
 The exit status is 0 if every run meets the targets and returns to its usual latency.
 
 Each server gets one of the last available cores. The clients get half of the other cores, and the
-gateway and the controllers the rest. NEUROCUT_BINARY names the binary.
+gateways and the controllers the rest. Every node has one thread. NEUROCUT_BINARY names the binary.
 """
 
 import argparse
@@ -138,20 +138,23 @@ def compute_median_ms(exchanges: list[Exchange]) -> float:
 
 @dataclasses.dataclass
 class Clients:
-    port: int
+    ports: list[int]  # Each process sends to one gateway.
     process_count: int
 
     def run_phases(self, case: Case, phases: list[Phase]) -> list[Exchange]:
-        arguments = (case, phases, self.port, time.monotonic() + IDLE_SECONDS, self.process_count)
+        start_time = time.monotonic() + IDLE_SECONDS
         with ProcessPoolExecutor(self.process_count) as pool:
-            futures = [pool.submit(send_phases, *arguments) for _ in range(self.process_count)]
+            futures = [
+                pool.submit(send_phases, case, phases, port, start_time, self.process_count)
+                for port in itertools.islice(itertools.cycle(self.ports), self.process_count)
+            ]
             return [Exchange(*fields) for future in futures for fields in future.result()]
 
     def measure_capacity(self) -> float:
         """Returns the rows a second that a closed loop gets."""
         case = Case(row_count=16)
         requests = [case.encode_request() for _ in range(ROW_POOL_SIZE // case.row_count)]
-        pool = ConnectionPool(self.port, Connection, connection_count=32)
+        pool = ConnectionPool(self.ports[0], Connection, connection_count=32)
         exchanges = pool.run_closed_loop(itertools.cycle(requests), LEAD_SECONDS)
         return sum(item.status == 200 for item in exchanges) * case.row_count / LEAD_SECONDS
 
@@ -229,6 +232,7 @@ def main() -> int:
     parser.add_argument("--runs", type=int, default=3, help="overloads for each case")
     parser.add_argument("--seconds", type=int, default=10, help="duration of each overload")
     parser.add_argument("--servers", type=int, default=min(3, len(cores) // 3))
+    parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--rate", type=float, help="the passing rows a second; default: measured")
     parser.add_argument("--train-rate", type=float, default=300, help="training rows a second")
     arguments = parser.parse_args()
@@ -244,11 +248,16 @@ def main() -> int:
         cluster, model = Cluster(Path(directory) / "cluster"), Path(directory) / "model.toml"
         model.write_text(MODEL_TEXT)
         try:
-            cluster.start(model=model, partitions=1, replicas=arguments.servers, threads=1, port=0)
+            layout = {
+                "partitions": 1,
+                "replicas": arguments.servers,
+                "gateways": arguments.gateways,
+            }
+            cluster.start(model=model, threads=1, port=0, **layout)
             pin_servers(cluster, cores[-arguments.servers :])
             os.sched_setaffinity(0, cores[:client_core_count])
-            port = int(cluster.list_urls()[0].rpartition(":")[2])
-            clients = Clients(port, min(client_core_count, MAX_CLIENT_PROCESS_COUNT))
+            ports = [int(url.rpartition(":")[2]) for url in cluster.list_urls()]
+            clients = Clients(ports, min(client_core_count, MAX_CLIENT_PROCESS_COUNT))
             has_passed = run_cases(cluster, clients, arguments)
         finally:
             cluster.stop()
