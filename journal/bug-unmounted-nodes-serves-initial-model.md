@@ -15,4 +15,4 @@ A model testing that fix found three more cases.
 |---|---|---|
 | A `lost+found`, or the files that an interrupted `up --accept-lost-commits` left, counted as data. | The former is ignored. Accepting an empty `nodes/` puts a marker there until the cluster is ready, and then only a record counts. | `test_files_without_commits_are_no_node_data` |
 | After a crash at the end of a resize by d6211c7, `up` reported a loss. | The old directories in `resize.partial` prove that the new nodes have not run. | `test_resize_that_an_earlier_release_committed_is_finished` |
-| The same, after that release had removed `resize.partial`. | None is possible: the files are those of a resized cluster that trained and then lost `nodes/`, which must be refused. One `up` of the earlier release before the upgrade avoids it. | Expected failure: `test_resized_cluster_that_an_earlier_release_never_started_opens` |
+| The same, after that release had removed `resize.partial`. | First thought impossible, but [the logs prove it](bug-unstarted-resize-does-not-open.md). | `test_resized_cluster_that_an_earlier_release_never_started_opens` |

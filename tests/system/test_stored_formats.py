@@ -46,7 +46,17 @@ def check_model(cluster, expected_file):
 def test_stored_cluster_is_recovered(stored_directory, manage_cluster, name):
     cluster = manage_cluster(Cluster(stored_directory / name))
     cluster.start()
+    assert cluster.get_gateway().get_status()["cluster_id"] == cluster.read_config()["cluster_id"]
     check_model(cluster, stored_directory / f"{name}.json")
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_copy_of_a_stored_cluster_is_recovered(archive, manage_cluster, tmp_path):
+    directory = tmp_path / archive.name.removesuffix(".tar.xz")
+    extract_stored_files(archive.name, directory, is_copy=True)
+    cluster = manage_cluster(Cluster(directory / "generated"))
+    cluster.start()
+    check_model(cluster, directory / "generated.json")
 
 
 @pytest.mark.parametrize("name", ["generated", "imported"])

@@ -1,6 +1,7 @@
 """`up` neither hides lost commits, nor the cause of a failed recovery."""
 
 import contextlib
+import json
 import shutil
 import subprocess
 
@@ -9,10 +10,6 @@ from harness.cluster import Cluster
 from harness.processes import get_error_output, run_neurocut, wait_until
 from harness.stored import extract_stored_files
 from harness.workload import PAYMENT_MODEL, make_batch
-
-
-class FalseDataLossError(Exception):
-    pass
 
 
 def get_cluster_id(cluster):
@@ -122,14 +119,43 @@ def test_acceptance_opens_a_resized_cluster_that_never_started(unstarted_cluster
     assert cluster.get_gateway().get_model_state() == state
 
 
-@pytest.mark.xfail(strict=True, raises=FalseDataLossError, reason="d6211c7 wrote no marker")
-def test_resized_cluster_that_an_earlier_release_never_started_opens(unstarted_cluster):
-    cluster = unstarted_cluster
-    result = cluster.start(check=False)
-    if "holds no node's data" in result.stderr:
-        raise FalseDataLossError(result.stderr)
-    assert result.returncode == 0, result.stderr
+def test_resized_cluster_without_nodes_and_logs_is_refused(unstarted_cluster):
+    """It has the same files if it has trained since."""
+    assert "holds no node's data" in get_start_error(unstarted_cluster)
+
+
+@pytest.fixture
+def interrupted_cluster(manage_cluster, tmp_path):
+    extract_stored_files("files/d6211c7-unstarted.tar.xz", tmp_path)
+    return manage_cluster(Cluster(tmp_path / "data"))
+
+
+def test_resized_cluster_that_an_earlier_release_never_started_opens(interrupted_cluster, tmp_path):
+    cluster = interrupted_cluster
+    cluster.start()
     assert get_cluster_id(cluster) == cluster.read_config()["cluster_id"]
+    expected_state = json.loads((tmp_path / "model_state.json").read_text())
+    assert list(cluster.get_gateway().get_model_state()) == expected_state
+
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "nodes")
+    shutil.rmtree(cluster.directory / "cluster/started")  # No earlier release wrote it.
+    assert "holds no node's data" in get_start_error(cluster)
+    # So it is in a copy that gives the logs an earlier time than cluster/.
+    (cluster.directory / "cluster/original-fingerprint").touch()
+    assert "holds no node's data" in get_start_error(cluster)
+
+
+@pytest.mark.parametrize("evidence", ["mount point", "dangling link", "later log"])
+def test_resized_cluster_that_may_have_started_is_refused(interrupted_cluster, evidence):
+    directory = interrupted_cluster.directory
+    if evidence == "mount point":
+        (directory / "nodes").mkdir()
+    elif evidence == "dangling link":
+        (directory / "nodes").symlink_to("unmounted")
+    else:
+        (directory / "logs/controller-0.log").touch()
+    assert "holds no node's data" in get_start_error(interrupted_cluster)
 
 
 def test_acceptance_with_an_outdated_id_is_refused(start_cluster):

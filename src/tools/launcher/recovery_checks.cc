@@ -36,6 +36,34 @@ bool HasNodeData(const LocalCluster& cluster) {
   });
 }
 
+// Whether d6211c7 or an earlier release ended between a resize and the start of the new nodes. It
+// wrote no marker, but the logs are then those of the old layout, whose servers had other ports.
+// Without logs, the files equal those of a cluster that has trained and then lost nodes/.
+bool IsUnstartedResize(const LocalCluster& cluster) {
+  const LocalPaths& paths = cluster.paths;
+  std::error_code error;
+  const auto resize_time =
+      fs::last_write_time(paths.GetConfigDirectory() / "original-fingerprint", error);
+  if (error || PathExists(paths.GetConfigDirectory() / "started") ||
+      fs::symlink_status(paths.GetNodesDirectory(), error).type() != fs::file_type::not_found) {
+    return false;
+  }
+  const std::string start_prefix =
+      fmt::format("started in cluster {} on ", cluster.config.cluster_id);
+  bool has_old_server = false;
+  for (const cluster::NodeConfig& node : cluster.config.nodes) {
+    const fs::path path = paths.GetLogFile(node.name);
+    if (!PathExists(path)) continue;
+    if (fs::last_write_time(path, error) > resize_time || error) return false;
+    if (node.role != runtime::Role::kServer) continue;
+    const StatusOr<std::string> log = ReadWholeFile(path);
+    const std::string address = transport::Address{node.host, node.port}.ToString();
+    if (!log.ok() || log->contains(start_prefix + address + " ")) return false;
+    has_old_server |= log->contains(start_prefix);
+  }
+  return has_old_server;
+}
+
 Status AppendWitnessLoss(runtime::Directory& directory, std::vector<wire::AcceptedLoss>& losses) {
   ASSIGN_OR_RETURN(const wire::RecordId id, replication::WitnessFile::ReadRecordId(directory));
   if (id.has_hash() || id.has_accepted_loss()) losses.push_back(id.accepted_loss());
@@ -103,6 +131,7 @@ void RemoveAcceptanceMarker(const LocalCluster& cluster) {
 
 Status CheckNodesHaveData(const LocalCluster& cluster, const std::string& accepted_cluster_id) {
   if (PathExists(cluster.paths.GetConfigDirectory() / kFirstStartMarkerName)) return OkStatus();
+  if (IsUnstartedResize(cluster)) return WriteFirstStartMarker(cluster.paths.GetConfigDirectory());
   const fs::path marker = cluster.paths.GetNodesDirectory() / kAcceptanceMarkerName;
   if (HasNodeData(cluster)) {
     if (!PathExists(marker)) return OkStatus();
