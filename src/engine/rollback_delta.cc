@@ -30,7 +30,36 @@ RollbackDelta::RollbackDelta(const Partition& partition, uint64_t max_bytes)
       digest_changes_(partition.store().range_count()),
       overwritten_hashes_(partition.store().range_count()) {}
 
+Status RollbackDelta::SetSnapshotValues(std::span<const Change> changes) {
+  if (mode_ == Mode::kStoringMarkedValues) {
+    RETURN_IF_ERROR(partition_.store().ValidateChanges(changes));
+    for (const auto [index, value] : changes) {
+      if ((is_changed_[index / kCellsPerWord] >> index % kCellsPerWord & 1) == 0) continue;
+      new_values_[index / kCellsPerBlock][index] = value;
+    }
+    return OkStatus();
+  }
+  RETURN_IF_ERROR(UpdateCells(changes));
+  if (mode_ == Mode::kStoringValues && !CheckMemoryLimit().ok()) {
+    mode_ = Mode::kMarkingCells;
+    new_values_ = decltype(new_values_)(new_values_.size());
+  }
+  return OkStatus();
+}
+
+StatusOr<bool> RollbackDelta::FinishSnapshot() {
+  RETURN_IF_ERROR(CheckMemoryLimit());
+  mode_ = mode_ == Mode::kMarkingCells ? Mode::kStoringMarkedValues : Mode::kStoringValues;
+  return mode_ == Mode::kStoringMarkedValues;
+}
+
 Status RollbackDelta::SetValues(std::span<const Change> changes) {
+  NEUROCUT_CHECK(mode_ == Mode::kStoringValues);
+  RETURN_IF_ERROR(UpdateCells(changes));
+  return CheckMemoryLimit();
+}
+
+Status RollbackDelta::UpdateCells(std::span<const Change> changes) {
   RETURN_IF_ERROR(partition_.store().ValidateChanges(changes));
   const ParameterReader reader = partition_.OpenVersion(partition_.newest_version());
   reader.store().VerifyCells(changes);
@@ -40,7 +69,7 @@ Status RollbackDelta::SetValues(std::span<const Change> changes) {
     uint64_t& changed_bits = is_changed_[index / kCellsPerWord];
     auto& values = new_values_[index / kCellsPerBlock];
     const bool is_changed = SubtractBits(value, reader.ReadValue(index)) != 0;
-    if (is_changed) values[index] = value;
+    if (is_changed && mode_ == Mode::kStoringValues) values[index] = value;
     if (is_changed == ((changed_bits & bit) != 0)) continue;
     if (!is_changed) values.erase(index);
     changed_bits ^= bit;
@@ -50,6 +79,10 @@ Status RollbackDelta::SetValues(std::span<const Change> changes) {
     changed_cell_count_ += sign;
     if ((changed_bits & line_mask & ~bit) == 0) changed_line_count_ += sign;
   }
+  return OkStatus();
+}
+
+Status RollbackDelta::CheckMemoryLimit() const {
   if (changed_cell_count_ * kBytesPerChangedCell + changed_line_count_ * kBytesPerChangedLine <=
       max_bytes_) {
     return OkStatus();

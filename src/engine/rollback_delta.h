@@ -15,7 +15,8 @@ namespace neurocut::engine {
 
 // Computes the delta from a partition's newest version to a snapshot. Apart from two bits for each
 // cell, it holds only the values that differ. Not thread-safe. Use it in this order:
-//   1. SetValues with the cells of the snapshot, oldest file first.
+//   1. SetSnapshotValues with the cells of the snapshot, oldest file first, and FinishSnapshot.
+//      Repeat both if that asks for it.
 //   2. SetValues with the ReadInitialValues of each ListOmittedCells, until has_all_values().
 //   3. EncodeSlice until it returns true.
 class RollbackDelta {
@@ -24,8 +25,12 @@ class RollbackDelta {
   // memory for computing and preparing the delta.
   RollbackDelta(const Partition& partition, uint64_t max_bytes);
 
-  // Fails with kDataLoss for an invalid index or value, and with kOutOfRange above the memory
-  // limit.
+  // These three fail with kDataLoss for an invalid index or value. The last two fail with
+  // kOutOfRange above the memory limit. A later file may override a value that differs, so above
+  // that limit the first pass over the snapshot only marks the cells.
+  Status SetSnapshotValues(std::span<const Change> changes);
+  // Returns whether the snapshot must be read again, for the values of the marked cells.
+  StatusOr<bool> FinishSnapshot();
   Status SetValues(std::span<const Change> changes);
 
   // The next few cells that may have changed since loading, and that the snapshot does not hold.
@@ -42,12 +47,17 @@ class RollbackDelta {
   uint64_t changed_cell_count() const { return changed_cell_count_; }
 
  private:
+  enum class Mode { kStoringValues, kMarkingCells, kStoringMarkedValues };
+
+  Status UpdateCells(std::span<const Change> changes);
+  Status CheckMemoryLimit() const;
   float GetNewValue(ParameterIndex index, float old_value) const;
   CellDifference EncodeConnection(const ParameterReader& reader, CellAddress cell);
   CellDifference EncodeNeuron(const ParameterReader& reader, LocalIndex neuron);
 
   const Partition& partition_;
   const uint64_t max_bytes_;
+  Mode mode_ = Mode::kStoringValues;
   HugePageArray<uint64_t> is_set_;
   HugePageArray<uint64_t> is_changed_;
   // For the cells of is_changed_. One table for each block of cells keeps rehashing short.

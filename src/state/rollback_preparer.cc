@@ -1,5 +1,6 @@
 #include "state/rollback_preparer.h"
 
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -80,11 +81,18 @@ void RollbackPreparer::StartReading(const wire::CheckpointLocation& snapshot) {
                                 &CheckpointReader::source) != 0;
     });
     if (sources.empty()) return Finish(rollback.error);
-    rollback.reader.emplace(environment_, replica_.partition().id(), snapshot.state(), sources);
-    rollback.chunk_values.clear();
-    rollback.has_last_chunk = false;
-    rollback.phase = Phase::kReadingSnapshot;
+    rollback.snapshot_state = snapshot.state();
+    OpenReader(sources);
   }
+}
+
+void RollbackPreparer::OpenReader(std::span<const uint32_t> sources) {
+  Rollback& rollback = *rollback_;
+  rollback.reader.emplace(environment_, replica_.partition().id(), rollback.snapshot_state,
+                          sources);
+  rollback.chunk_values.clear();
+  rollback.has_last_chunk = false;
+  rollback.phase = Phase::kReadingSnapshot;
 }
 
 bool RollbackPreparer::ComputeSlice() {
@@ -110,10 +118,16 @@ bool RollbackPreparer::AddSnapshotValues() {
   Status status;
   if (!values.empty()) {
     const size_t count = std::min(values.size(), kValuesPerSlice);
-    status = rollback.delta->SetValues(std::span(values).last(count));
+    status = rollback.delta->SetSnapshotValues(std::span(values).last(count));
     values.resize(values.size() - count);
   } else if (rollback.has_last_chunk) {
-    rollback.phase = Phase::kListingOmittedCells;
+    const StatusOr<bool> needs_second_pass = rollback.delta->FinishSnapshot();
+    status = needs_second_pass.status();
+    if (needs_second_pass.value_or(false)) {
+      OpenReader(std::array{rollback.reader->source().value()});
+    } else {
+      rollback.phase = Phase::kListingOmittedCells;
+    }
   } else if (const std::optional<wire::StateTransferReply> chunk = rollback.reader->TakeChunk()) {
     rollback.expected_digest = chunk->digest();
     rollback.has_last_chunk = chunk->is_last();

@@ -54,6 +54,7 @@ class RollbackPreparer {
     TimePoint start_time;
     SharedSlice slice;
     Phase phase = Phase::kChoosingSource;
+    wire::StateId snapshot_state;
     TimePoint read_start_time;                 // In kReadingInitialValues.
     std::optional<CheckpointReader> reader;    // Absent for the initial network.
     std::vector<engine::Change> chunk_values;  // Those of the last chunk that `delta` lacks.
@@ -68,6 +69,7 @@ class RollbackPreparer {
   // Whether an attempt has replaced the base or the prepared state.
   bool IsObsolete() const;
   void StartReading(const wire::CheckpointLocation& snapshot);
+  void OpenReader(std::span<const uint32_t> sources);
   bool AddSnapshotValues();
   void ListOmittedCells();
   void EncodeDelta();

@@ -33,10 +33,12 @@ class SnapshottedPartition {
     snapshot_cells_ = CopyLinesWithoutWriteCounts();
   }
 
-  void ApplyRandomChanges() {
+  size_t pass_count() const { return pass_count_; }
+
+  void ApplyRandomChanges(size_t max_count = 20'000) {
     const size_t cell_count = partition_->store().cell_count();
     std::map<ParameterIndex, float> values;
-    for (size_t count = random_.DrawBelow(std::min<size_t>(cell_count, 20'000) + 1); count > 0;
+    for (size_t count = random_.DrawBelow(std::min(cell_count, max_count) + 1); count > 0;
          --count) {
       // Few distinct values make some cells return to an earlier one.
       values[random_.DrawBelow(cell_count)] = static_cast<float>(random_.DrawBelow(3)) / 4;
@@ -49,8 +51,11 @@ class SnapshottedPartition {
 
   Status RollBack(uint64_t max_bytes) {
     RollbackDelta delta(*partition_, max_bytes);
-    for (const std::string& chunk : chunks_)
-      RETURN_IF_ERROR(delta.SetValues(DecodeStateChunk(chunk).value()));
+    for (bool needs_pass = true; needs_pass; ++pass_count_) {
+      for (const std::string& chunk : chunks_)
+        RETURN_IF_ERROR(delta.SetSnapshotValues(DecodeStateChunk(chunk).value()));
+      ASSIGN_OR_RETURN(needs_pass, delta.FinishSnapshot());
+    }
     while (!delta.has_all_values()) {
       ASSIGN_OR_RETURN(
           const std::vector<Change> values,
@@ -85,6 +90,7 @@ class SnapshottedPartition {
   std::unique_ptr<model::NetworkSlice> slice_;
   std::vector<std::string> chunks_;
   std::string snapshot_cells_;
+  size_t pass_count_ = 0;
 };
 
 TEST(RollbackDeltaTest, RestoresEveryCellOfRandomNetworks) {
@@ -110,6 +116,20 @@ TEST(RollbackDeltaTest, RestoresSeveralRangesOfCellsUnlessTheMemoryLimitIsExceed
   partition.ApplyRandomChanges();
   EXPECT_TRUE(absl::IsOutOfRange(partition.RollBack(10'000)));
   EXPECT_EQ(partition.RollBack(10'000'000), OkStatus());
+}
+
+TEST(RollbackDeltaTest, ValuesThatLaterFilesOverrideDoNotCountAgainstTheMemoryLimit) {
+  const auto network =
+      model::ParseGeneratedNetwork(
+          "[features]\ncategorical = ['a']\n[network]\nneurons = 2_000\nseed = 1\n")
+          .value();
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    SnapshottedPartition partition(*network, 1, seed);
+    partition.ApplyRandomChanges(/*max_count=*/10);
+    EXPECT_EQ(partition.RollBack(/*max_bytes=*/1000), OkStatus());
+    EXPECT_EQ(partition.pass_count(), 2);
+  }
 }
 
 }  // namespace
