@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/applied_batch_table_migration.h"
+#include "runtime/cluster_version.h"
 #include "runtime/gateway_service.h"
 #include "runtime/identifiers.h"
 #include "runtime/restored_version.h"
@@ -261,6 +262,10 @@ void AppliedBatchTable::ApplyRecord(const wire::Record& record,
   }
   for (const wire::Batch& batch : record.omitted_batches()) OmitBatch(batch, elapsed_seconds);
   idempotency_records_.ExpireRecords(elapsed_seconds);
+  if (boundaries != nullptr && record.cluster_version() >= runtime::kClusterVersion5 &&
+      resident_history_range_count_ > kMaxTotalHistoryRangeCount / 2) {
+    CompactHistories(*boundaries);
+  }
   // One page for each record bounds the pause.
   if (producer_count_ >= (CountProducerPages() + 2) * kProducersPerPage)
     ArchiveProducers(boundaries);
@@ -320,6 +325,20 @@ void AppliedBatchTable::AddLearnedRows(const wire::Batch& batch) {
     dropped_pages_.push_back(std::move(page));
     if (dropped_pages_.size() > kMaxDroppedPageCount) dropped_pages_.pop_front();
     ++dropped_page_count_;
+  }
+}
+
+void AppliedBatchTable::CompactHistories(const RollbackBoundaries& boundaries) {
+  constexpr uint64_t kVersionsPerTurn = 64;  // Bounds the pause.
+  for (auto& [producer_id, resident] : residents_) {
+    if ((resident->index() + version_.value()) % kVersionsPerTurn != 0 ||
+        !resident->CanCompactHistory(boundaries)) {
+      continue;
+    }
+    CountRanges(*resident, -1);
+    resident = std::make_shared<AppliedProducer>(*resident);
+    resident->CompactHistory(boundaries);
+    CountRanges(*resident, 1);
   }
 }
 

@@ -116,6 +116,8 @@ class AppliedBatchTable {
   void OmitBatch(const wire::Batch& batch, uint32_t elapsed_seconds);
   // Adds the ranges of a resident producer to the totals, or with a `sign` of -1 removes them.
   void CountRanges(const AppliedProducer& producer, int64_t sign);
+  // Compacts the histories of the residents whose turn version_ is. AddBatch misses idle ones.
+  void CompactHistories(const RollbackBoundaries& boundaries);
   void ArchiveProducers(const RollbackBoundaries* boundaries);
   Status RestoreLearnedRows(const wire::AppliedBatchTableSnapshot& snapshot,
                             LearnedRowLimits limits);

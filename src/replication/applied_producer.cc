@@ -129,6 +129,17 @@ void AppliedProducer::CompactHistory(const RollbackBoundaries& boundaries) {
   history_.RemoveFirstGroups(1);
 }
 
+bool AppliedProducer::CanCompactHistory(const RollbackBoundaries& boundaries) const {
+  std::optional<uint64_t> previous_version;
+  if (!spans_.empty()) previous_version = spans_.front().first;
+  for (const SequenceHistory::Group& group : history_.groups()) {
+    if (previous_version && !boundaries.Separates(*previous_version, group.versions.last))
+      return true;
+    previous_version = group.versions.first;
+  }
+  return false;
+}
+
 void AppliedProducer::LimitHistory(size_t max_range_count, const RollbackHistory& rollbacks) {
   size_t group_count = 0;
   for (size_t range_count = history_.range_count(); range_count > max_range_count; ++group_count) {

@@ -50,6 +50,8 @@ class AppliedProducer {
   void RemoveSequences(SequenceRange sequences);
   // Shortens the history as far as that loses nothing.
   void CompactHistory(const RollbackBoundaries& boundaries);
+  // Whether CompactHistory would change anything.
+  bool CanCompactHistory(const RollbackBoundaries& boundaries) const;
   // Leaves the oldest groups to the spans, until the history has at most `max_range_count` ranges.
   void LimitHistory(size_t max_range_count, const RollbackHistory& rollbacks);
 

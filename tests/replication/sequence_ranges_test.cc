@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "replication/applied_batch_table_admission.h"
+#include "runtime/cluster_version.h"
 #include "runtime/gateway_service.h"
 #include "tests/replication/applied_steps.h"
 
@@ -43,6 +44,7 @@ class OracleCluster {
 
   // As in a release, the records then lack the rollback candidates.
   void set_is_release(bool is_release) { is_release_ = is_release; }
+  void set_cluster_version(uint32_t version) { head_.set_cluster_version(version); }
   void ReloadSnapshot() { table_ = ReloadTable(table_); }
 
   void CommitStep(const std::vector<wire::Batch>& batches) {
@@ -81,6 +83,8 @@ class OracleCluster {
     }
     CommitRecord(state, {}, models_.back());
   }
+
+  void DeleteSnapshots() { CommitRecord(wire::AdminState(), {}, models_.back()); }
 
   void RollBack(uint64_t restored_version) {
     wire::AdminState state = table_.admin_state();
@@ -244,6 +248,38 @@ TEST(SequenceRangesTest, FullHistoryForgetsItsOldestGroupsAndSaysSo) {
   EXPECT_EQ(cluster.CheckQuery().size(), 0);
   cluster.RollBack(targets[2]);
   EXPECT_EQ(cluster.CheckQuery().size(), 6001);
+}
+
+// Returns how many sequences of a new producer a rollback leaves uncertain.
+size_t CountUncertainSequencesBesideIdleProducers(uint32_t cluster_version) {
+  OracleCluster cluster;
+  cluster.set_cluster_version(cluster_version);
+  Random random(1);
+  const auto commit_with_snapshot = [&](const std::vector<wire::Batch>& batches) {
+    cluster.CommitStep(batches);
+    cluster.StartCheckpoint(/*is_late=*/false);
+    cluster.CompleteCheckpoint();
+    cluster.CreateSnapshot(/*max_count=*/64, random);
+  };
+  std::vector<wire::Batch> batches(25'000);
+  for (uint64_t sequence = 0; sequence < 42; ++sequence) {
+    for (size_t index = 0; index < batches.size(); ++index) {
+      batches[index] = MakeRangeHeader(std::to_string(index), sequence, sequence);
+    }
+    commit_with_snapshot(batches);
+  }
+  cluster.DeleteSnapshots();
+  for (uint64_t sequence = 0; sequence < 12; ++sequence) {
+    commit_with_snapshot({MakeRangeHeader(OracleCluster::kId, sequence, sequence)});
+  }
+  cluster.RollBack(cluster.ListRollbackTargets()[2]);
+  return cluster.CheckQuery().size();
+}
+
+TEST(SequenceRangesTest, IdleProducersMakeNoRollbackUncertainFromClusterVersion5) {
+  EXPECT_EQ(CountUncertainSequencesBesideIdleProducers(runtime::kClusterVersion5), 0);
+  // Controllers of both releases must compute the same table.
+  EXPECT_GT(CountUncertainSequencesBesideIdleProducers(runtime::kFirstClusterVersion), 0);
 }
 
 TEST(SequenceRangesTest, ArchivedProducerKeepsItsHistoryAndRefusesOverlaps) {
