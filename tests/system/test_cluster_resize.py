@@ -4,6 +4,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
+from harness.namespaces import can_create_namespaces, enter_new_namespace
 from harness.processes import build_command, get_error_output, run_neurocut, wait_until
 from harness.workload import PROBE_ROWS, make_batch
 
@@ -161,3 +163,16 @@ def test_configuration_outlasts_an_accepted_loss_of_its_commit(start_cluster, tm
     wait_until(is_committed, "the configuration is committed again")
     gateway.train_batch(make_batch(1))
     assert len(list_names(cluster, "server")) == 3
+
+
+def test_port_of_a_removed_gateway_can_be_used_again(start_cluster):
+    if not can_create_namespaces():
+        pytest.skip("needs root for a network namespace, in which the default port is free")
+    with enter_new_namespace():
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        cluster = start_cluster(servers=1, gateways=2, port=None)
+        urls = cluster.list_urls()
+        resize_cluster(cluster, gateways=1)
+        resize_cluster(cluster, gateways=2)
+        assert cluster.list_urls() == urls
+        cluster.stop()

@@ -166,6 +166,10 @@ Status FollowConfiguration(LocalCluster& cluster) {
         roles::LoadConfiguration(cluster.paths.GetNodeDirectory(node.name), node.name, config));
   }
   if (config.configuration_number == cluster.config.configuration_number) return OkStatus();
+  for (const cluster::NodeConfig& node : cluster.config.ListPresentNodes()) {
+    if (config.HasName(node.name)) continue;
+    for (const uint16_t port : node.ListPorts()) cluster.ports.ReleasePort({node.host, port});
+  }
   const std::filesystem::path directory = cluster.paths.GetConfigDirectory();
   for (NodeId id(cluster.config.nodes.size()); id.value() < config.nodes.size();
        id = id.GetNext()) {

@@ -4,7 +4,6 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include <algorithm>
 #include <random>
 
 namespace neurocut::tools {
@@ -42,12 +41,12 @@ StatusOr<FileDescriptor> ReservePort(const transport::Address& address) {
 }  // namespace
 
 Status PortReservations::ReservePorts(const transport::Address& first, uint16_t count) {
-  std::vector<FileDescriptor> sockets(count);
+  std::map<std::string, FileDescriptor> sockets;
   for (uint16_t index = 0; index < count; ++index) {
-    ASSIGN_OR_RETURN(sockets[index],
-                     ReservePort({first.host, static_cast<uint16_t>(first.port + index)}));
+    const transport::Address address{first.host, static_cast<uint16_t>(first.port + index)};
+    ASSIGN_OR_RETURN(sockets[address.ToString()], ReservePort(address));
   }
-  std::ranges::move(sockets, std::back_inserter(sockets_));
+  sockets_.merge(sockets);
   return OkStatus();
 }
 

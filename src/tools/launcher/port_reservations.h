@@ -23,9 +23,12 @@ class PortReservations {
   // kernel picks the ports of outgoing connections by default.
   StatusOr<uint16_t> AllocatePorts(const std::string& host, uint16_t count);
 
+  // Has no effect unless this object has reserved `address`.
+  void ReleasePort(const transport::Address& address) { sockets_.erase(address.ToString()); }
+
  private:
-  std::vector<FileDescriptor> sockets_;
-  std::map<std::string, uint32_t> next_offsets_;  // For each host.
+  std::map<std::string, FileDescriptor> sockets_;  // By address.
+  std::map<std::string, uint32_t> next_offsets_;   // For each host.
 };
 
 }  // namespace neurocut::tools
