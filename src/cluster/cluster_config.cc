@@ -16,10 +16,14 @@ namespace neurocut::cluster {
 namespace {
 
 constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+// Of a node that this file first learned of after its removal, when it had no address any more.
+// A host names a directory of a deployment, so it must not be empty.
+constexpr const char* kUnknownHost = "removed.invalid";
 
 Status ValidateNode(const NodeConfig& node, bool is_secure) {
   RETURN_IF_ERROR(runtime::ValidateName("name", node.name));
   RETURN_IF_ERROR(transport::ValidateHost(node.host));
+  if (!node.is_present() && node.port == 0) return OkStatus();  // See kUnknownHost.
   if (!is_secure && !transport::Address{node.host}.IsLoopback()) {
     return MakeError(kInvalid, "host '{}' is not loopback, which requires the key 'credentials'",
                      node.host);
@@ -267,6 +271,7 @@ Status ApplyConfiguration(const wire::Configuration& changes, ClusterConfig& con
       ++config.added_node_count;
     }
     NodeConfig& node = config.nodes[id.value()];
+    if (node.host.empty() && member.state == runtime::NodeState::kRemoved) node.host = kUnknownHost;
     node.partition = member.partition;
     node.state = member.state;
     node.change_number = member.change_number;

@@ -229,7 +229,7 @@ Status WriteDeployment(ClusterConfig& config, const fs::path& model, const model
 }
 
 Status ReplaceHost(const fs::path& directory, const std::string& old_host,
-                   const std::string& new_host) {
+                   const std::string& new_host, std::span<const PartitionId> present_partitions) {
   RETURN_IF_ERROR(ValidateDeploymentHost(new_host));
   ASSIGN_OR_RETURN(LockedDeployment deployment, LockDeployment(directory));
   ClusterConfig& config = deployment.config;
@@ -259,6 +259,8 @@ Status ReplaceHost(const fs::path& directory, const std::string& old_host,
     RETURN_IF_ERROR(WriteHostDirectory(config, directory, new_host));
     RETURN_IF_ERROR(RemoveHostDirectory(directory, old_host));
   }
+  RETURN_IF_ERROR(LinkPartFiles(directory / config.model_path, present_partitions,
+                                GetHostDirectory(directory, new_host)));
   RETURN_IF_ERROR(WriteSharedFiles(config, directory));
   return RemoveMarker(directory);
 }

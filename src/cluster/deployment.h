@@ -9,6 +9,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <span>
 #include <string>
 
 #include "base/status.h"
@@ -32,8 +33,10 @@ Status ProtectLocalEtcd(const ClusterConfig& config, const std::filesystem::path
 
 // Gives the nodes of `old_host` their next replacement count and new certificates, moves them to
 // `new_host` in the same zone, and rewrites every cluster file. The two hosts may be equal.
+// The host also gets the files of `present_partitions`, to which repairs may have moved its
+// servers.
 Status ReplaceHost(const std::filesystem::path& directory, const std::string& old_host,
-                   const std::string& new_host);
+                   const std::string& new_host, std::span<const PartitionId> present_partitions);
 
 // `update_config` advances the deployment's configuration to the cluster's. Writes the directories
 // of the hosts with changed nodes, and deletes and revokes the certificates of removed nodes.

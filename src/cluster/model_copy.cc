@@ -74,21 +74,26 @@ StatusOr<std::string> InstallModel(const fs::path& model, const model::Network& 
   return std::string(kDirectoryName);
 }
 
+Status LinkPartFiles(const fs::path& installed_model, std::span<const PartitionId> partitions,
+                     const fs::path& directory) {
+  for (const PartitionId partition : partitions) {
+    for (const fs::path& source : {model::GetPartPath(installed_model, partition.value()),
+                                   model::GetDestinationPath(installed_model, partition.value())}) {
+      const fs::path copy = directory / installed_model.filename() / source.filename();
+      if (!PathExists(copy)) RETURN_IF_ERROR(LinkOrCopyFile(source, copy));
+    }
+  }
+  return OkStatus();
+}
+
 Status LinkModel(const fs::path& installed_model, std::span<const PartitionId> partitions,
                  const fs::path& directory) {
   const fs::path copy = directory / installed_model.filename();
   if (!IsDirectory(installed_model)) return LinkOrCopyFile(installed_model, copy);
-  std::vector<fs::path> sources;
-  for (const PartitionId partition : partitions) {
-    sources.push_back(model::GetPartPath(installed_model, partition.value()));
-    sources.push_back(model::GetDestinationPath(installed_model, partition.value()));
-  }
-  if (PathExists(installed_model / model::kAppliedBatchTableFileName)) {
-    sources.push_back(installed_model / model::kAppliedBatchTableFileName);
-  }
-  for (const fs::path& source : sources) {
-    if (PathExists(copy / source.filename())) continue;
-    RETURN_IF_ERROR(LinkOrCopyFile(source, copy / source.filename()));
+  RETURN_IF_ERROR(LinkPartFiles(installed_model, partitions, directory));
+  if (const fs::path table = installed_model / model::kAppliedBatchTableFileName;
+      PathExists(table) && !PathExists(copy / table.filename())) {
+    RETURN_IF_ERROR(LinkOrCopyFile(table, copy / table.filename()));
   }
   return LinkOrCopyFile(installed_model / model::kModelFileName, copy / model::kModelFileName);
 }

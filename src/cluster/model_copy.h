@@ -27,5 +27,9 @@ StatusOr<std::string> InstallModel(const std::filesystem::path& model,
 // `partitions` needs, as hard links where possible.
 Status LinkModel(const std::filesystem::path& installed_model,
                  std::span<const PartitionId> partitions, const std::filesystem::path& directory);
+// Adds the missing files of `partitions` to such a copy of a network directory.
+Status LinkPartFiles(const std::filesystem::path& installed_model,
+                     std::span<const PartitionId> partitions,
+                     const std::filesystem::path& directory);
 
 }  // namespace neurocut::cluster

@@ -133,6 +133,12 @@ void FailureDetector::WatchOneOf(std::span<const NodeId> peers) {
   }
 }
 
+void FailureDetector::WatchKeptPeers(std::span<const NodeId> peers) {
+  for (const NodeId peer : peers) {
+    if (std::ranges::count(kept_peers_, peer) != 0) WatchPeer(peer);
+  }
+}
+
 bool FailureDetector::IsUnreachable(NodeId peer) const {
   const int64_t silent_tick_count = tick_ - peers_[peer].request_tick.value_or(tick_);
   return (silent_tick_count - kTicksBeforePing) * tick_interval_ >= tuning().ping_timeout;

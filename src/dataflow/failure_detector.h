@@ -63,6 +63,8 @@ class FailureDetector final : public runtime::Environment {
   void WatchPeer(NodeId peer);
   // Checks the link to the most recently heard of `peers`, or to all if one is unreachable.
   void WatchOneOf(std::span<const NodeId> peers);
+  // Checks the links to those of `peers` that are kept connected, and so opens none.
+  void WatchKeptPeers(std::span<const NodeId> peers);
   // Whether any message of `peer` has counted as a reply, so that a link to it has been open.
   bool HasAnswered(NodeId peer) const { return peers_[peer].reply_tick >= 0; }
   bool IsUnreachable(NodeId peer) const;

@@ -17,11 +17,15 @@ class ReportTable {
 
   void ObserveServerStatus(NodeId server, const wire::ServerStatus& status);
   void ObserveVersionRead(NodeId gateway, const wire::VersionRead& read);
+  void ObserveFetchNotice(NodeId server) { entries_[server].fetch_time = environment_.GetTime(); }
 
   const LinkGraph& links() const { return links_; }
   // Since the node's last report, or else since this table was created.
   Duration GetSilenceDuration(NodeId node) const;
   bool IsReporting(NodeId node) const;
+  // When the server last said that it fetches its partition's files, or kDistantPast. It sends no
+  // report until it has them.
+  TimePoint GetFetchTime(NodeId server) const { return entries_[server].fetch_time; }
   // Whether the node has reported without a recent gap. Only then does its silence toward a peer
   // show a broken link, and not a pause or a restart.
   bool IsReportingSteadily(NodeId node) const;
@@ -52,6 +56,7 @@ class ReportTable {
     wire::Timestamp timestamp;
     TimePoint report_time;
     TimePoint gap_end_time;
+    TimePoint fetch_time = kDistantPast;
     uint64_t status_count = 0;
     bool is_previous_status_lost = false;
     uint32_t loss_count = 0;  // Gaps in the sequence of its statuses, in close succession.

@@ -58,6 +58,8 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       return;
     case wire::Envelope::kSegment:
       return log_.AddSegment(std::move(*message.mutable_segment()), sender);
+    case wire::Envelope::kFetchNotice:
+      return reports_.ObserveFetchNotice(sender);
     case wire::Envelope::kRowRead:
       return row_reader_.HandleRead(sender, std::move(*message.mutable_row_read()),
                                     environment_.IsDiskStalled(runtime::JobQueue::kDiskRead));

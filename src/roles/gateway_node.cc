@@ -53,6 +53,7 @@ void GatewayNode::HandleMessage(NodeId sender, wire::Envelope& message) {
       admin_.HandleReply(*message.mutable_query_reply());
       return queries_.HandleReply(*message.mutable_query_reply());
     case wire::Envelope::kProcessProbe:
+      partitions_.RequestLinkCheck();  // Someone reads the status.
       return runtime::AnswerProcessProbe(environment_, sender, message.process_probe(),
                                          runtime::kGatewayIncarnation);
     case wire::Envelope::kExportReply:

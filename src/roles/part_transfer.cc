@@ -85,6 +85,10 @@ void PartFetcher::HandleMessage(NodeId /*sender*/, wire::Envelope& message) {
   const uint64_t byte_count = message.part_reply().data().size();
   const bool is_last = request_.offset() + byte_count >= message.part_reply().file_size();
   is_writing_ = true;
+  // Each repeated request adds a chunk to the queue of a slow link.
+  timeout_ =
+      std::clamp(2 * (environment_.GetTime() - first_request_time_),
+                 environment_.tuning().GetReplyTimeout(), environment_.tuning().session_timeout);
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kDiskWrite,
       [this, reply = std::move(*message.mutable_part_reply()), is_last] {
@@ -104,19 +108,33 @@ void PartFetcher::HandleWritten(const Status& status, uint64_t byte_count, bool 
   if (is_last) request_.set_is_destination_file(true);
 }
 
-TimePoint PartFetcher::Advance() {
+void PartFetcher::SendRequest() {
   const TimePoint now = environment_.GetTime();
-  if (is_writing_) return kDistantFuture;
-  if (deadline_ && now < *deadline_) return *deadline_;
-  if (deadline_) ++source_index_;
-  deadline_ = now + environment_.tuning().GetReplyTimeout();
+  if (deadline_) {
+    ++source_index_;
+  } else {
+    first_request_time_ = now;
+  }
+  deadline_ = now + timeout_;
   std::vector<NodeId> sources =
       environment_.topology().ListGroupMembers(PartitionId(request_.partition()));
   std::erase(sources, environment_.self());
   wire::Envelope message;
   *message.mutable_part_request() = request_;
   if (!sources.empty()) environment_.Send(sources[source_index_ % sources.size()], message);
-  return *deadline_;
+}
+
+TimePoint PartFetcher::Advance() {
+  const TimePoint now = environment_.GetTime();
+  if (is_writing_) return kDistantFuture;
+  if (now >= next_notice_time_) {
+    next_notice_time_ = now + environment_.tuning().GetReplyTimeout();
+    wire::Envelope message;
+    message.mutable_fetch_notice();
+    environment_.Multicast(environment_.topology().ListControllers(), message);
+  }
+  if (!deadline_ || now >= *deadline_) SendRequest();
+  return std::min(*deadline_, next_notice_time_);
 }
 
 }  // namespace neurocut::roles

@@ -20,7 +20,8 @@ void AnswerPartRequest(runtime::Environment& environment, const std::filesystem:
                        NodeId reader, const wire::PartRequest& request);
 
 // Writes the files of the node's partition into the directory `model`, each atomically. It asks
-// the members of its group in turn until one answers, and halts the node if a write fails.
+// the members of its group in turn until one answers, and halts the node if a write fails. Except
+// during a write, which may hang, it tells the controllers that it runs.
 class PartFetcher final : public runtime::Node {
  public:
   // `environment` must outlive this object.
@@ -33,6 +34,7 @@ class PartFetcher final : public runtime::Node {
 
  private:
   void HandleWritten(const Status& status, uint64_t byte_count, bool is_last);
+  void SendRequest();
 
   runtime::Environment& environment_;
   const std::filesystem::path model_;
@@ -40,6 +42,9 @@ class PartFetcher final : public runtime::Node {
   wire::PartRequest request_;
   uint64_t source_index_;
   std::optional<TimePoint> deadline_;  // Of the request that has been sent.
+  TimePoint first_request_time_;       // For the present chunk.
+  Duration timeout_ = environment_.tuning().GetReplyTimeout();
+  TimePoint next_notice_time_ = kDistantPast;
   bool is_writing_ = false;
   std::optional<RandomAccessFile> file_;  // Only the disk job uses it.
 };

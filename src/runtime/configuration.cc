@@ -1,6 +1,7 @@
 #include "runtime/configuration.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace neurocut::runtime {
@@ -69,6 +70,19 @@ wire::ConfiguredNode DescribeNode(const Topology& topology, NodeId node) {
   return entry;
 }
 
+void OmitAddressesOfRemovedNodes(const Topology& topology, wire::Configuration& changes) {
+  std::set<std::string_view> member_names;
+  for (const NodeId node : topology.ListNodes()) member_names.insert(topology.GetName(node));
+  for (wire::ConfiguredNode& entry : *changes.mutable_nodes()) {
+    if (member_names.contains(entry.name())) continue;
+    entry.clear_zone();
+    entry.clear_host();
+    entry.clear_port();
+    entry.clear_http_port();
+    entry.clear_thread_count();
+  }
+}
+
 wire::Configuration ListChanges(const Topology& topology, uint64_t base_number) {
   wire::Configuration changes;
   changes.set_number(topology.configuration_number);
@@ -79,6 +93,8 @@ wire::Configuration ListChanges(const Topology& topology, uint64_t base_number) 
       *changes.add_nodes() = DescribeNode(topology, node);
     }
   }
+  if (changes.ByteSizeLong() > kMaxConfigurationBytes)
+    OmitAddressesOfRemovedNodes(topology, changes);
   return changes;
 }
 

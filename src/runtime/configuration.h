@@ -18,7 +18,12 @@ inline constexpr size_t kMaxConfigurationBytes = 108 << 10;
 Member ReadMember(const wire::ConfiguredNode& node);
 wire::ConfiguredNode DescribeNode(const Topology& topology, NodeId node);
 
-// The nodes of `topology` that have changed after configuration `base_number`.
+// Reduces each entry whose name has left `topology` to what refuses that node's return: its id,
+// name, role and partition. A moved server's earlier ids keep the address, which its next id takes.
+void OmitAddressesOfRemovedNodes(const Topology& topology, wire::Configuration& changes);
+
+// The nodes of `topology` that have changed after configuration `base_number`. Above
+// kMaxConfigurationBytes, which takes cluster version 5, removed nodes have no address.
 wire::Configuration ListChanges(const Topology& topology, uint64_t base_number = 0);
 
 // Advances `topology` to `changes`, unless it is already there or beyond. Fails with

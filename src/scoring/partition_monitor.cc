@@ -26,8 +26,11 @@ std::optional<PartitionId> PartitionMonitor::FindUnreachablePartition() const {
 
 void PartitionMonitor::WatchView() {
   for (uint32_t index = 0; index < detector_.topology().partition_count; ++index) {
-    detector_.WatchOneOf(ListViewMembers(PartitionId(index)));
+    const std::vector<NodeId> members = ListViewMembers(PartitionId(index));
+    detector_.WatchOneOf(members);
+    if (is_link_check_requested_) detector_.WatchKeptPeers(members);
   }
+  is_link_check_requested_ = false;
 }
 
 }  // namespace neurocut::scoring

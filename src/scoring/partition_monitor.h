@@ -21,6 +21,8 @@ class PartitionMonitor {
   std::optional<PartitionId> FindUnreachablePartition() const;
   // Call it before each tick of the detector.
   void WatchView();
+  // The next WatchView also checks the idle links, such as those to standbys.
+  void RequestLinkCheck() { is_link_check_requested_ = true; }
 
  private:
   std::vector<NodeId> ListViewMembers(PartitionId partition) const;
@@ -28,6 +30,7 @@ class PartitionMonitor {
   const dataflow::ReplicaSelector& selector_;
   dataflow::FailureDetector& detector_;
   const replication::VersionReader& versions_;
+  bool is_link_check_requested_ = false;
 };
 
 }  // namespace neurocut::scoring

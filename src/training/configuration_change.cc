@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "plan/replica_balance.h"
+#include "runtime/cluster_version.h"
 
 namespace neurocut::training {
 namespace {
@@ -42,7 +43,8 @@ StatusOr<NodeId> FindChangeableNode(const Topology& topology, const std::string&
 }
 
 Status AddNodes(const wire::ConfigurationChange& change, const Topology& topology,
-                const runtime::ServerSet& healthy, ConfigurationBuilder& builder) {
+                const runtime::ServerSet& healthy, uint32_t cluster_version,
+                ConfigurationBuilder& builder) {
   std::set<std::string> names(topology.names.begin(), topology.names.end());
   std::set<std::pair<std::string, uint32_t>> addresses;
   for (const NodeId node : topology.ListNodes()) {
@@ -71,7 +73,7 @@ Status AddNodes(const wire::ConfigurationChange& change, const Topology& topolog
   for (auto server = servers.begin(); const wire::ConfiguredNode& node : change.added_nodes()) {
     builder.AddNode(node.name(), node.is_gateway() ? runtime::ReadMember(node) : *server++);
   }
-  return builder.CheckLimits();
+  return builder.CheckLimits(cluster_version);
 }
 
 Status ChangeStates(const wire::ConfigurationChange& change, const Topology& topology,
@@ -158,12 +160,18 @@ void ConfigurationBuilder::AddNode(std::string name, runtime::Member member) {
 }
 
 // Each node may yet change its state, which must never be refused for the size.
-Status ConfigurationBuilder::CheckLimits() const {
-  constexpr size_t kMaxNumberBytes = 12;  // Of an entry's header, state and change_number.
-  size_t byte_count = 0;
+Status ConfigurationBuilder::CheckLimits(uint32_t cluster_version) const {
+  constexpr size_t kMaxNumberBytes = 10;  // Of an entry's state and change_number.
+  wire::Configuration all_nodes;
   for (NodeId node; node.value() < next_.node_count(); node = node.GetNext()) {
-    byte_count += runtime::DescribeNode(next_, node).ByteSizeLong() + kMaxNumberBytes;
+    *all_nodes.add_nodes() = runtime::DescribeNode(next_, node);
   }
+  size_t changeable_count = next_.node_count();
+  if (cluster_version >= runtime::kClusterVersion5) {
+    runtime::OmitAddressesOfRemovedNodes(next_, all_nodes);
+    changeable_count = next_.ListNodes().size();
+  }
+  const size_t byte_count = all_nodes.ByteSizeLong() + changeable_count * kMaxNumberBytes;
   if (next_.node_count() <= runtime::kMaxNodeCount &&
       byte_count <= runtime::kMaxConfigurationBytes) {
     return OkStatus();
@@ -189,10 +197,11 @@ size_t GetMinReplicaCount(const Topology& topology, PartitionId partition) {
 
 StatusOr<wire::Configuration> PlanChange(const wire::ConfigurationChange& change,
                                          const Topology& topology,
-                                         const runtime::ServerSet& healthy) {
+                                         const runtime::ServerSet& healthy,
+                                         uint32_t cluster_version) {
   ConfigurationBuilder builder(topology);
   RETURN_IF_ERROR(ChangeStates(change, topology, builder));
-  RETURN_IF_ERROR(AddNodes(change, topology, healthy, builder));
+  RETURN_IF_ERROR(AddNodes(change, topology, healthy, cluster_version, builder));
   if (!builder.has_changes()) return runtime::ListChanges(topology);
   const Topology& next = builder.BuildTopology();
   for (uint32_t index = 0; index < topology.partition_count; ++index) {

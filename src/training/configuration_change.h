@@ -20,7 +20,7 @@ class ConfigurationBuilder {
   // The node joins under the next id.
   void AddNode(std::string name, runtime::Member member);
   // Fails with kOutOfRange if the ids or the size of a configuration would be exhausted.
-  Status CheckLimits() const;
+  Status CheckLimits(uint32_t cluster_version) const;
   // Every group must still have a server.
   const runtime::Topology& BuildTopology();
 
@@ -36,7 +36,8 @@ size_t GetMinReplicaCount(const runtime::Topology& topology, PartitionId partiti
 // the servers that hold the state and the gateways that report. A refusal states its reason.
 StatusOr<wire::Configuration> PlanChange(const wire::ConfigurationChange& change,
                                          const runtime::Topology& topology,
-                                         const runtime::ServerSet& healthy);
+                                         const runtime::ServerSet& healthy,
+                                         uint32_t cluster_version);
 
 // Such as "server-9, server-10 joining; server-2 removed", for the last change of `configuration`.
 std::string DescribeLastChange(const wire::Configuration& configuration);

@@ -32,12 +32,12 @@ ServerHealth Reconfigurator::AssessServers() const {
     if (reports_.IsReporting(server)) continue;
     health.silent.Insert(server);
     Duration silence = reports_.GetSilenceDuration(server);
-    // A joining server may not have existed for long.
+    // A joining server may not have existed for long, or may still fetch its files.
     if (topology_.GetState(server) == NodeState::kJoining) {
       const auto found = progress_.find(server);
-      silence = found == progress_.end()
-                    ? Duration()
-                    : std::min(silence, environment_.GetTime() - found->second.start_time);
+      const TimePoint now = environment_.GetTime();
+      const TimePoint start_time = found == progress_.end() ? now : found->second.start_time;
+      silence = std::min(silence, now - std::max(start_time, reports_.GetFetchTime(server)));
       silence -= environment_.tuning().stability_window;  // For the start of its process.
     }
     if (repair_delay_ != Duration() && silence >= repair_delay_) health.lost.Insert(server);
@@ -54,11 +54,16 @@ StatusOr<wire::Configuration> Reconfigurator::PlanRequestedChange(
       healthy.Insert(gateway);
     }
   }
-  return PlanChange(change, topology_, healthy);
+  return PlanChange(change, topology_, healthy, environment_.GetClusterVersion());
 }
 
 std::string Reconfigurator::DescribeJoin(NodeId node) const {
-  if (!reports_.IsReporting(node)) return "it has not started";
+  if (!reports_.IsReporting(node)) {
+    return reports_.GetFetchTime(node) >
+                   environment_.GetTime() - environment_.tuning().stability_window
+               ? "it fetches the files of its partition"
+               : "it has not started";
+  }
   if (!topology_.IsServer(node) || replicas_.IsInSync(node)) return {};
   const wire::ServerStatus* status = replicas_.FindStatus(node);
   return status != nullptr && status->has_state() ? "it catches up" : "it copies its partition";
@@ -249,7 +254,7 @@ std::optional<wire::Configuration> Reconfigurator::PlanAutomaticChange(const Ser
     member.partition = partition;
     moved.SetState(server, NodeState::kRemoved);
     moved.AddNode(topology_.GetName(server), std::move(member));
-    if (const Status status = moved.CheckLimits(); !status.ok()) {
+    if (const Status status = moved.CheckLimits(environment_.GetClusterVersion()); !status.ok()) {
       repair_detail_ = GetMessage(status);
     } else if (topology_.IsActive(server)) {
       builder.SetState(server, NodeState::kMoving);

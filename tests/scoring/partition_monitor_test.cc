@@ -49,5 +49,21 @@ TEST_F(PartitionMonitorTest, PartitionWhoseServersAllRefuseIsUnreachableUntilThe
   EXPECT_EQ(monitor_.FindUnreachablePartition(), std::nullopt);
 }
 
+TEST_F(PartitionMonitorTest, IdleGatewayFindsTheBrokenLinkToAStandby) {
+  detector_.KeepConnected(topology_.servers());
+  CommitVersion(1);
+  monitor_.RequestLinkCheck();
+  wire::Envelope reply;
+  reply.mutable_ping_reply();
+  for (const TimePoint end_time = base_.GetTime() + 1s; base_.GetTime() < end_time;) {
+    detector_.ConsumeMessage(NodeId(0), reply);
+    monitor_.WatchView();
+    base_.AdvanceTime(detector_.Advance() - base_.GetTime());
+  }
+  EXPECT_FALSE(detector_.IsUnreachable(NodeId(0)));
+  EXPECT_TRUE(detector_.IsUnreachable(NodeId(1)));
+  EXPECT_FALSE(detector_.IsUnreachable(NodeId(2))) << "it is not in the view";
+}
+
 }  // namespace
 }  // namespace neurocut::scoring

@@ -5,11 +5,13 @@
 #include <set>
 
 #include "base/random.h"
+#include "runtime/cluster_version.h"
 #include "training/repair_policy.h"
 
 namespace neurocut::training {
 namespace {
 
+using runtime::kClusterVersion5;
 using runtime::NodeState;
 using runtime::ServerSet;
 using runtime::Topology;
@@ -53,14 +55,15 @@ std::string GetRefusal(const Topology& topology, const std::vector<uint32_t>& re
                        const std::vector<uint32_t>& down_ids = {}) {
   wire::ConfigurationChange change;
   for (const uint32_t id : removed_ids) change.add_removed_names(topology.names[id]);
-  return std::string(
-      GetMessage(PlanChange(change, topology, ListAllExcept(topology, down_ids)).status()));
+  return std::string(GetMessage(
+      PlanChange(change, topology, ListAllExcept(topology, down_ids), kClusterVersion5).status()));
 }
 
 TEST(ConfigurationChangeTest, NewServersFollowTheWorkAndSpreadOverZones) {
   Topology topology = MakeTopology({3, 3, 3});
   topology.partition_costs = {1, 2, 3};
-  const auto next = PlanChange(MakeAddition(9), topology, ListAllExcept(topology));
+  const auto next =
+      PlanChange(MakeAddition(9), topology, ListAllExcept(topology), kClusterVersion5);
   ASSERT_EQ(runtime::ApplyConfiguration(next.value(), topology), OkStatus());
   EXPECT_THAT(topology.ListReplicaCounts(), ElementsAre(3, 6, 9));
   std::multiset<std::string> zones;
@@ -68,13 +71,14 @@ TEST(ConfigurationChangeTest, NewServersFollowTheWorkAndSpreadOverZones) {
     zones.insert(topology.GetMember(server).zone);
   }
   for (const std::string& zone : zones) EXPECT_EQ(zones.count(zone), 3) << zone;
-  EXPECT_THAT(GetMessage(PlanChange(MakeAddition(1), topology, {}).status()),
+  EXPECT_THAT(GetMessage(PlanChange(MakeAddition(1), topology, {}, kClusterVersion5).status()),
               HasSubstr("added-0 has been used"));
 }
 
 TEST(ConfigurationChangeTest, NewServerReplacesOneThatIsDown) {
   const Topology topology = MakeTopology({3, 3, 3});
-  const auto next = PlanChange(MakeAddition(1), topology, ListAllExcept(topology, {4}));
+  const auto next =
+      PlanChange(MakeAddition(1), topology, ListAllExcept(topology, {4}), kClusterVersion5);
   EXPECT_EQ(next.value().nodes(0).partition(), 1);
 }
 
@@ -93,7 +97,59 @@ TEST(ConfigurationChangeTest, ConfigurationStaysWithinItsSizeLimit) {
   const Topology topology = MakeTopology({3});
   wire::ConfigurationChange change = MakeAddition(1000);
   for (auto& node : *change.mutable_added_nodes()) node.mutable_host()->resize(250, 'x');
-  EXPECT_TRUE(absl::IsOutOfRange(PlanChange(change, topology, {}).status()));
+  EXPECT_TRUE(absl::IsOutOfRange(PlanChange(change, topology, {}, kClusterVersion5).status()));
+}
+
+// Adds and removes 32 servers at a time until that is refused. Returns the resulting topology.
+Topology ExhaustConfiguration(uint32_t cluster_version) {
+  for (Topology topology = MakeTopology({3});;) {
+    const uint32_t first_id = topology.node_count();
+    wire::ConfigurationChange change = MakeAddition(32);
+    for (uint32_t id = first_id; wire::ConfiguredNode & node : *change.mutable_added_nodes()) {
+      node.set_name(fmt::format("server-{}", id));
+      node.set_host(fmt::format("ip-10-0-{}.eu-west-1.compute.internal", id++));
+      node.set_port(8471);
+    }
+    const auto next = PlanChange(change, topology, ListAllExcept(topology), cluster_version);
+    if (!next.ok()) return topology;
+    EXPECT_LE(next->ByteSizeLong(), runtime::kMaxConfigurationBytes);
+    EXPECT_EQ(runtime::ApplyConfiguration(*next, topology), OkStatus());
+    ConfigurationBuilder builder(topology);
+    for (NodeId node(first_id); node.value() < topology.node_count(); node = node.GetNext()) {
+      builder.SetState(node, NodeState::kRemoved);
+    }
+    topology = builder.BuildTopology();
+  }
+}
+
+TEST(ConfigurationChangeTest, RemovedNodesUseUpOnlyTheirIdsFromClusterVersion5) {
+  const Topology topology = ExhaustConfiguration(kClusterVersion5);
+  EXPECT_GT(topology.node_count() + 32, runtime::kMaxNodeCount);
+  Topology first_topology = MakeTopology({3});
+  ASSERT_EQ(runtime::ApplyConfiguration(runtime::ListChanges(topology), first_topology),
+            OkStatus());
+  EXPECT_EQ(first_topology.names, topology.names);
+  EXPECT_EQ(first_topology.ListNodes(), topology.ListNodes());
+
+  const wire::Configuration earlier =
+      runtime::ListChanges(ExhaustConfiguration(runtime::kFirstClusterVersion));
+  EXPECT_GT(earlier.nodes_size(), 1000);
+  for (const wire::ConfiguredNode& node : earlier.nodes()) ASSERT_NE(node.host(), "");
+}
+
+TEST(ConfigurationChangeTest, EarlierIdOfAMovedServerKeepsItsAddress) {
+  Topology topology = MakeTopology({3, 3});
+  ConfigurationBuilder builder(topology);
+  const NodeId first_id(topology.node_count());
+  for (const char* name : {"moved", "removed", "moved"}) builder.AddNode(name, {.host = "host"});
+  builder.SetState(first_id, NodeState::kRemoved);
+  builder.SetState(first_id.GetNext(), NodeState::kRemoved);
+  topology = builder.BuildTopology();
+  wire::Configuration changes = runtime::ListChanges(topology);
+  runtime::OmitAddressesOfRemovedNodes(topology, changes);
+  std::vector<std::string> hosts;
+  for (const wire::ConfiguredNode& node : changes.nodes()) hosts.push_back(node.host());
+  EXPECT_THAT(hosts, ElementsAre("host", "", "host"));
 }
 
 TEST(RepairPolicyTest, SilenceOfAZoneOrOfOverAQuarterIsWidespread) {

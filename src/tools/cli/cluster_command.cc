@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
+#include "base/notes.h"
 #include "cluster/added_nodes.h"
 #include "cluster/credential_files.h"
 #include "cluster/deployment.h"
@@ -160,7 +161,44 @@ void AddStateCommand(CLI::App& group, const std::string& name, const std::string
                    [=] { return RunStateChange(*options, add_name, expected_state, result); });
 }
 
+// Empty if every host has the whole model.
+std::vector<std::string> ListMovableServers(const fs::path& directory, const std::string& old_host,
+                                            const std::string& new_host) {
+  const auto config = cluster::ReadClusterFile(directory / cluster::kClusterFileName);
+  std::vector<std::string> names;
+  if (std::error_code ignored; !config.ok() || config->partition_count() == 1 ||
+                               !fs::is_directory(directory / config->model_path, ignored)) {
+    return names;
+  }
+  for (const cluster::NodeConfig& node : config->ListPresentNodes()) {
+    // After an interrupted command, the cluster file already has `new_host`.
+    if (node.role == runtime::Role::kServer && (node.host == old_host || node.host == new_host)) {
+      names.push_back(node.name);
+    }
+  }
+  return names;
+}
+
 }  // namespace
+
+Status ReplaceDeployedHost(const fs::path& directory, const std::string& old_host,
+                           const std::string& new_host) {
+  const std::vector<std::string> names = ListMovableServers(directory, old_host, new_host);
+  StatusOr<std::vector<PartitionId>> partitions = std::vector<PartitionId>();
+  if (!names.empty()) {
+    const StatusOr<std::vector<Endpoint>> endpoints = ListEndpoints({.directory = directory});
+    partitions = endpoints.ok() ? FetchPartitions(*endpoints, names) : endpoints.status();
+  }
+  RETURN_IF_ERROR(cluster::ReplaceHost(directory, old_host, new_host,
+                                       partitions.value_or(std::vector<PartitionId>())));
+  if (partitions.ok()) return OkStatus();
+  PrintNote(fmt::format(
+      "The cluster did not say whether a repair has moved {0}: {1}. If its log stays at \"fetching "
+      "the files\", repeat this command with --old-host {2} --new-host {2} while the controllers "
+      "and a gateway run.",
+      absl::StrJoin(names, ", "), GetMessage(partitions.status()), new_host));
+  return OkStatus();
+}
 
 void AddClusterCommand(CLI::App& app) {
   CLI::App& group =

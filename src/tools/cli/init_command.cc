@@ -11,6 +11,7 @@
 #include "model/load_network.h"
 #include "plan/sizing.h"
 #include "roles/directory_lock.h"
+#include "tools/cli/cluster_command.h"
 #include "tools/cli/command.h"
 #include "tools/cli/load_options.h"
 #include "tools/launcher/local_paths.h"
@@ -229,7 +230,7 @@ void AddReplaceCommand(CLI::App& app) {
                   "Its replacement, which may have the same address")
       ->required();
   SetCommandAction(command, [options]() -> Status {
-    RETURN_IF_ERROR(cluster::ReplaceHost(options->directory, options->old_host, options->new_host));
+    RETURN_IF_ERROR(ReplaceDeployedHost(options->directory, options->old_host, options->new_host));
     fmt::print(
         "Copy {0}/cluster.toml to every host; running nodes reload it.\n"
         "Then copy {0}/hosts/{1} to {1}, and start its nodes with empty data directories.\n",

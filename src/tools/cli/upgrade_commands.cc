@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <memory>
+#include <thread>
 
 #include "tools/cli/client_options.h"
 #include "tools/client/admin_action.h"
@@ -25,9 +26,14 @@ Status RunOkToStop(const UpgradeOptions& options) {
   Status decision;
   const auto check_nodes = [&](const nlohmann::json& status) {
     decision = CheckNodesMayStop(status, options.names);
-    return true;
+    return GetLinkCheckDuration(status, options.names);
   };
-  RETURN_IF_ERROR(ConvertResponse(BlockingClient(endpoints).FetchStatus(), check_nodes).status());
+  BlockingClient client(endpoints);
+  ASSIGN_OR_RETURN(const Duration duration, ConvertResponse(client.FetchStatus(), check_nodes));
+  if (decision.ok() && duration != Duration()) {
+    std::this_thread::sleep_for(duration);
+    RETURN_IF_ERROR(ConvertResponse(client.FetchStatus(), check_nodes).status());
+  }
   RETURN_IF_ERROR(decision);
   return WriteOutput(fmt::format("May stop: {}\n", absl::StrJoin(options.names, ", ")));
 }

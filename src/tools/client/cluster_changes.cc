@@ -1,5 +1,6 @@
 #include "tools/client/cluster_changes.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "api/configuration_json.h"
@@ -66,14 +67,37 @@ StatusOr<wire::Configuration> RequestChange(const std::vector<Endpoint>& endpoin
                    GetMessage(body.status()));
 }
 
+StatusOr<std::vector<PartitionId>> FetchPartitions(const std::vector<Endpoint>& endpoints,
+                                                   const std::vector<std::string>& server_names) {
+  std::vector<PartitionId> partitions;
+  const auto read_nodes = [&](const nlohmann::json& status) {
+    for (const nlohmann::json& node : status.at("nodes")) {
+      if (std::ranges::count(server_names, node.at("name").get<std::string>()) == 0) continue;
+      partitions.emplace_back(node.at("partition").get<uint32_t>());
+    }
+    return !status.at("nodes").empty();
+  };
+  ASSIGN_OR_RETURN(const bool has_nodes,
+                   ConvertResponse(BlockingClient(endpoints, {.attempt_timeout = 3s}).FetchStatus(),
+                                   read_nodes));
+  if (!has_nodes) return absl::UnavailableError("no coordinator answers");
+  return partitions;
+}
+
 Status AwaitChange(const ChangeGoal& goal, Duration timeout) {
   const TimePoint start_time = BootClock::now();
   TimePoint answer_time = start_time;
-  for (TimePoint progress_time = start_time + kProgressInterval;;) {
-    ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, goal.list_endpoints());
-    const StatusOr<std::string> progress = ConvertResponse(
-        BlockingClient(endpoints, {.attempt_timeout = 3s}).FetchStatus(),
-        [&](const nlohmann::json& status) { return DescribeProgress(status, goal); });
+  TimePoint progress_time = start_time + kProgressInterval;
+  for (ptrdiff_t first_index = 0;;) {
+    ASSIGN_OR_RETURN(std::vector<Endpoint> endpoints, goal.list_endpoints());
+    // A gateway with broken links reports the phase "blocked" although the cluster runs.
+    std::ranges::rotate(endpoints, endpoints.begin() + (first_index % std::ssize(endpoints)));
+    const StatusOr<std::string> progress =
+        ConvertResponse(BlockingClient(endpoints, {.attempt_timeout = 3s}).FetchStatus(),
+                        [&](const nlohmann::json& status) {
+                          if (status.at("phase") != "running") ++first_index;
+                          return DescribeProgress(status, goal);
+                        });
     if (progress.ok() ? progress->empty() : !IsRetryable(progress.status())) {
       return progress.status();
     }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/status.h"
 #include "base/time.h"
 #include "tools/client/endpoint.h"
@@ -20,6 +21,11 @@ StatusOr<wire::Configuration> FetchConfiguration(const std::vector<Endpoint>& en
 StatusOr<wire::Configuration> RequestChange(const std::vector<Endpoint>& endpoints,
                                             const wire::ConfigurationChange& change,
                                             Duration timeout);
+
+// The partitions of those of `server_names` that the cluster has. A blocked cluster answers too, if
+// it has a coordinator.
+StatusOr<std::vector<PartitionId>> FetchPartitions(const std::vector<Endpoint>& endpoints,
+                                                   const std::vector<std::string>& server_names);
 
 // One element of "nodes" in GET /v1/status.
 struct NodeProgress {

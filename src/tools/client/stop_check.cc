@@ -4,6 +4,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "runtime/tuning.h"
+
 namespace neurocut::tools {
 namespace {
 
@@ -67,6 +69,23 @@ Status CheckNodesMayStop(const nlohmann::json& status, std::span<const std::stri
                      group.remaining_count, group.node_count, description, GetRequiredCount(group));
   }
   return OkStatus();
+}
+
+Duration GetLinkCheckDuration(const nlohmann::json& status, std::span<const std::string> names) {
+  uint32_t server_count = 0;
+  bool stops_server = false;
+  for (const nlohmann::json& node : status.at("nodes")) {
+    if (node.at("role") != "server") continue;
+    ++server_count;
+    stops_server |= node.at("health") != "down" &&
+                    std::ranges::count(names, node.at("name").get<std::string>()) != 0;
+  }
+  if (!stops_server) return {};
+  // One tick starts the check, two precede the ping, and one ends its timeout.
+  constexpr int kTickCount = 4;
+  const runtime::Tuning tuning;
+  return kTickCount * tuning.GetStatusInterval({.groups = {1, server_count}}) +
+         tuning.GetPropagationTimeout();
 }
 
 }  // namespace neurocut::tools

@@ -1,12 +1,16 @@
 """Servers and gateways join, leave and are repaired on a secured cluster of machines under load."""
 
+import re
 import shutil
 import subprocess
+import time
+import tomllib
 
 from harness.load import CONNECTION_CODES, REFUSAL_CODES
 from harness.machines import REPLACED_EXIT_STATUS, MachineCluster
+from harness.namespaces import NamespaceCluster
 from harness.processes import TIMEOUT_SECONDS, build_command, run_neurocut, wait_until
-from harness.workload import PROBE_ROWS, make_batch
+from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 
 
 def add_hosts(cluster, *hosts):
@@ -138,3 +142,69 @@ def test_repair_of_an_imported_network_and_return_of_a_lost_server(
     gateway.wait_until_healthy()
     assert not gateway.train_batch(make_batch(3))["duplicate"]
     assert sum(map(len, list_active_groups(cluster))) == 8
+
+
+def test_removed_nodes_do_not_fill_the_configuration(create_scenario):
+    """Zone names of 128 characters fill it with the entries of 650 servers."""
+    cluster = create_scenario(
+        MachineCluster, PAYMENT_MODEL, partitions=1, replicas=2, gateways=1
+    ).cluster
+    cluster.start()
+    (old_name,) = add_hosts(cluster, (10, ""))
+    old_host = cluster.nodes[old_name]["host"]
+    run_neurocut("cluster", "remove", old_name, deployment=cluster.output_directory)
+    old_deployment = shutil.copytree(cluster.output_directory, cluster.directory / "old-deployment")
+    hosts_file = cluster.directory / "added-hosts.txt"
+    # These servers never start. They share the host of the removed one.
+    hosts_file.write_text(f"{old_host} {'z' * 128}\n" * 250)
+    for _ in range(3):
+        output = run_neurocut("cluster", "add", cluster.output_directory, hosts=hosts_file).stdout
+        names = re.findall(r"^Joining: +(\S+)", output, re.MULTILINE)
+        run_neurocut("cluster", "remove", *names, deployment=cluster.output_directory)
+    entries = cluster.get_gateway().fetch_json("/v1/admin/state")["configuration"]["nodes"]
+    assert (len(entries), any(entry.get("host") for entry in entries)) == (751, False)
+
+    # Its cluster file lists it as joining, so only its peers can tell it.
+    cluster.launch_node(old_name)
+    expect_final_exits(cluster, old_name)
+    nodes = tomllib.loads(cluster.cluster_file.read_text())["nodes"]
+    assert all(node["replaced_certificates"] for node in nodes if node.get("state") == "removed")
+
+    # Neither this directory nor any first node's cluster file has the addresses.
+    host_directories = sorted((old_deployment / "hosts").iterdir())
+    run_neurocut("cluster", "remove", old_name, deployment=old_deployment)
+    assert sorted((old_deployment / "hosts").iterdir()) == host_directories
+    first_names = list(cluster.processes)
+    cluster.kill_nodes(*first_names)
+    cluster.start_nodes(*first_names)
+    cluster.get_gateway().train_batch(make_batch(0))
+    cluster.start_nodes(*add_hosts(cluster, (11, "")))
+    wait_for_group_sizes(cluster, [3])
+
+
+def test_removal_is_reported_although_the_first_gateway_reaches_no_server(create_scenario):
+    cluster = create_scenario(NamespaceCluster, partitions=1, replicas=6, gateways=2).cluster
+    cluster.start()
+    servers = cluster.list_names("server")
+    with cluster.drop_packets({"gateway-0": servers} | {name: ["gateway-0"] for name in servers}):
+        gateway = cluster.get_gateway(0)
+        wait_until(lambda: gateway.fetch_json("/v1/status")["phase"] == "blocked", "it is blocked")
+        # A command asks the other gateway if one status has the phase `unknown`, as under load.
+        for name in servers[2:]:
+            run_neurocut("cluster", "remove", name, deployment=cluster.output_directory, timeout=30)
+            assert all(node["name"] != name for node in cluster.fetch_report(1)["nodes"])
+
+
+def test_ok_to_stop_refuses_the_only_server_that_the_gateways_reach(create_scenario):
+    cluster = create_scenario(
+        NamespaceCluster, PAYMENT_MODEL, partitions=1, replicas=2, gateways=1
+    ).cluster
+    cluster.start()
+    cluster.get_gateway().train_batch(make_batch(0))
+    # An idle gateway sends its requests to only one of the two.
+    for cut_name, other_name in (("server-1", "server-0"), ("server-0", "server-1")):
+        cluster.wait_until_healthy()
+        time.sleep(3)  # A gateway that is still connecting uses every link.
+        with cluster.drop_packets({cut_name: ["gateway-0"], "gateway-0": [cut_name]}):
+            result = cluster.run_client("cluster", "ok-to-stop", other_name, check=False)
+            assert result.returncode != 0, f"{other_name} may stop"
