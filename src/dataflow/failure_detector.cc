@@ -45,7 +45,12 @@ bool FailureDetector::ConsumeMessage(NodeId sender, const wire::Envelope& messag
     answered_ping_time_ =
         std::max(answered_ping_time_, peers_[sender].first_ping_time.value_or(kDistantPast));
   }
-  peers_[sender] = {.reply_tick = tick_};
+  const Duration silence = GetSilence(sender).value_or(Duration());
+  peers_[sender] = {
+      .reply_tick = tick_,
+      .resumption_end_time = silence >= tuning().pause_timeout
+                                 ? GetTime() + std::min(silence, tuning().link_timeout)
+                                 : peers_[sender].resumption_end_time};
   is_link_scan_requested_ |= message.has_link_scan_request();
   return message.has_ping_reply() || message.has_link_scan_request();
 }

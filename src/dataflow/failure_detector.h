@@ -56,6 +56,10 @@ class FailureDetector final : public runtime::Environment {
   // Whether the peer has been silent for half of the pause timeout.
   bool IsUnresponsive(NodeId peer) const { return GetSilence(peer) >= tuning().pause_timeout / 2; }
 
+  // Whether the peer has so lately ended a long silence that it may not have answered other nodes
+  // yet, nor read their replies.
+  bool HasJustResumed(NodeId peer) const { return GetTime() < peers_[peer].resumption_end_time; }
+
   // Sends a message that has no reply, and causes no ping.
   void MulticastUnwatched(std::span<const NodeId> peers, const wire::Envelope& message) {
     base_.Multicast(peers, message);
@@ -113,6 +117,7 @@ class FailureDetector final : public runtime::Environment {
     std::optional<TimePoint> first_ping_time;
     TimePoint next_check_time = kDistantPast;
     TimePoint next_ping_time = kDistantPast;
+    TimePoint resumption_end_time = kDistantPast;
   };
   struct DiskQueue {
     uint32_t job_count = 0;

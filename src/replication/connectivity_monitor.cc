@@ -61,6 +61,20 @@ ViewCandidates ConnectivityMonitor::ListCandidates(const wire::Record& head,
   return candidates;
 }
 
+bool ConnectivityMonitor::HasStalledGroup(const runtime::ServerSet& servers,
+                                          const runtime::ServerSet& late_servers) const {
+  const runtime::Topology& topology = environment_.topology();
+  const auto is_stalled = [&](NodeId server) {
+    return late_servers.Contains(server) || !reports_.IsReportingSteadily(server);
+  };
+  for (uint32_t index = 0; index < topology.partition_count; ++index) {
+    if (std::ranges::all_of(servers.ListGroupMembers(topology, PartitionId(index)), is_stalled)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 TimePoint ConnectivityMonitor::Advance(const wire::Record& head, const wire::StateId& state,
                                        const runtime::ServerSet& view) {
   if (environment_.GetTime() < next_update_time_) return next_update_time_;
@@ -69,6 +83,8 @@ TimePoint ConnectivityMonitor::Advance(const wire::Record& head, const wire::Sta
   const ViewCandidates candidates = ListCandidates(head, state, view);
   const std::optional<ViewChoice> choice = ChooseView(topology, reports_.links(), candidates);
 
+  // A choice must cover a stalled group too, and so omits every server that has waited for it.
+  const bool keeps_candidates = choice && HasStalledGroup(choice->servers, candidates.late_servers);
   disconnected_servers_ = {};
   connectivity_.set_covers_every_partition(choice.has_value());
   connectivity_.set_gateway_count(choice ? choice->gateways.size() : 0);
@@ -78,8 +94,10 @@ TimePoint ConnectivityMonitor::Advance(const wire::Record& head, const wire::Sta
     const std::vector<NodeId>& members = topology.ListGroupMembers(PartitionId(index));
     size_t candidate_count = 0;
     for (const NodeId server : members) {
-      candidate_count += std::ranges::binary_search(candidates.servers, server) ? 1 : 0;
-      if (choice && !choice->servers.Contains(server) && reports_.IsReporting(server)) {
+      const bool is_candidate = std::ranges::binary_search(candidates.servers, server);
+      candidate_count += is_candidate ? 1 : 0;
+      if (choice && !choice->servers.Contains(server) && reports_.IsReporting(server) &&
+          !(is_candidate && keeps_candidates)) {
         disconnected_servers_.Insert(server);
       }
     }

@@ -36,6 +36,9 @@ class ConnectivityMonitor {
  private:
   ViewCandidates ListCandidates(const wire::Record& head, const wire::StateId& state,
                                 const runtime::ServerSet& view) const;
+  // Whether all of `servers` in some group are paused or restarting, or have just been.
+  bool HasStalledGroup(const runtime::ServerSet& servers,
+                       const runtime::ServerSet& late_servers) const;
   void RequestLinkScans();
 
   runtime::Environment& environment_;

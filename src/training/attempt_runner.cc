@@ -11,6 +11,8 @@ namespace neurocut::training {
 namespace {
 
 constexpr uint32_t kMaxTimeoutScale = 16;
+// Each of the first failures may have found another failed server.
+constexpr uint32_t kMaxImmediateRetryCount = 8;
 
 runtime::ServerSet ListScorers(const runtime::Topology& topology,
                                const dataflow::RoleAssignment& roles) {
@@ -30,6 +32,14 @@ bool AttemptRunner::IsHistoryFull() const {
   return std::ranges::any_of(full_history_servers_, [this](NodeId server) {
     return parts_.replicas.view().Contains(server);
   });
+}
+
+TimePoint AttemptRunner::GetRetryTime() const {
+  if (failed_attempt_count_ <= kMaxImmediateRetryCount) return kDistantPast;
+  const runtime::Tuning& tuning = parts_.environment.tuning();
+  return last_start_time_ +
+         std::min(tuning.heartbeat_interval * (failed_attempt_count_ - kMaxImmediateRetryCount),
+                  tuning.GetReplyTimeout());
 }
 
 void AttemptRunner::StartAttempt(AttemptPlan plan) {
@@ -78,6 +88,7 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
     plan.router_positions.push_back(parts_.roles.GetPosition(router));
   }
   attempt_.emplace(parts_.environment, parts_.settings, std::move(plan), delays_, late_servers_);
+  last_start_time_ = parts_.environment.GetTime();
   parts_.failure_classifier.ObserveAttemptStart(parts_.replicas.view());
 }
 

@@ -40,6 +40,10 @@ class AttemptRunner {
   const StepDelays& delays() const { return delays_; }
   // It follows failed attempts. AttemptPlan::timeout_scale may be higher.
   uint32_t timeout_scale() const { return timeout_scale_; }
+  // Since the last attempt that was prepared.
+  uint32_t failed_attempt_count() const { return failed_attempt_count_; }
+  // The earliest start of the next attempt. It backs off while attempts keep failing at once.
+  TimePoint GetRetryTime() const;
   // Whether a server of the view must free old values before another step starts.
   bool IsHistoryFull() const;
 
@@ -69,6 +73,8 @@ class AttemptRunner {
   void ObservePreparedStep();
   void ObserveReplayedStep() { failed_attempt_count_ = 0; }
   void ResetTimeouts();
+  // For a recovery, which takes time by itself.
+  void SkipRetryDelay() { last_start_time_ = kDistantPast; }
   // The next attempt retains no executions, and so needs less memory.
   void MergeNextGradients() { merges_next_gradients_ = true; }
 
@@ -85,7 +91,8 @@ class AttemptRunner {
   std::map<NodeId, TimePoint> broken_link_times_;  // See AttemptPlan.
   bool merges_next_gradients_ = false;
   uint32_t timeout_scale_ = 1;
-  uint32_t failed_attempt_count_ = 0;  // Since the last attempt that was prepared.
+  uint32_t failed_attempt_count_ = 0;
+  TimePoint last_start_time_ = kDistantPast;
   uint64_t handled_view_change_count_ = 0;
 };
 

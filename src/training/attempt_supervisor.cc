@@ -1,6 +1,7 @@
 #include "training/attempt_supervisor.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace neurocut::training {
 
@@ -63,10 +64,13 @@ void AttemptSupervisor::HandleFailedAttempt(AttemptFailure failure) {
                       : FailureClassifier::Diagnosis{.are_servers_faulty = true};
   if (diagnosis.are_servers_faulty) {
     parts_.attempts.ExcludeFailedServers(failure);
-    if (failure.failed_servers.empty()) {
-      environment.Log(runtime::Severity::kWarning, "repeating an attempt: " + failure.reason);
-    }
     parts_.attempts.ObserveFailedAttempt();
+    if (const uint32_t count = parts_.attempts.failed_attempt_count();
+        failure.failed_servers.empty() && (count < 8 || std::has_single_bit(count))) {
+      environment.Log(
+          runtime::Severity::kWarning,
+          fmt::format("repeating an attempt: {} (failure {} in a row)", failure.reason, count));
+    }
   }
   if (!has_new_batches) return;
   if (failure.cause == AttemptFailure::Cause::kMissingRows || diagnosis.defers_batches) {

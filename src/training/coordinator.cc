@@ -134,6 +134,9 @@ TimePoint Coordinator::Advance() {
   const TimePoint deadline =
       std::min({next_supervision_time_, renewal_time, attempt_supervisor_.Advance()});
   if (!election_.is_coordinator() || committer_.FindHead() == nullptr) return deadline;
+  if (!attempts_.has_attempt() && environment_.GetTime() < attempts_.GetRetryTime()) {
+    return std::min(deadline, attempts_.GetRetryTime());
+  }
   return std::min(deadline, AdvanceMode());
 }
 
@@ -149,7 +152,10 @@ void Coordinator::Supervise() {
   checkpoints_.UpdateWriters();
   const wire::Record* head = committer_.FindHead();
   if (head == nullptr) return std::get<StartupMode>(mode_).CommitFirstRecordIfReady();
-  if (recovery_.Supervise(*head)) EnterMode<WaitingMode>();
+  if (recovery_.Supervise(*head)) {
+    EnterMode<WaitingMode>();
+    attempts_.SkipRetryDelay();
+  }
   admin_.Supervise(*head);
   if (!replicas_.is_every_partition_covered() || recovery_.is_active()) return;
   checkpoints_.Advance(*head);

@@ -236,6 +236,12 @@ std::optional<AttemptFailure> StallDetector::FindReportedServer() {
       continue;
     }
     const auto [reporter, peer] = link;
+    // A stall of either end explains the wait. The report is repeated if the wait goes on.
+    if (detector_.HasJustResumed(reporter) ||
+        (report.kind == wire::StallReport::UNREACHABLE && detector_.HasJustResumed(peer))) {
+      report.kind = wire::StallReport::SILENT;
+      continue;
+    }
     AttemptFailure failure{.failed_servers = {peer}, .reason = kStragglerReason};
     if (report.kind == wire::StallReport::UNREACHABLE && participants_.Contains(peer)) {
       if (detector_.IsUnresponsive(peer)) continue;  // The fault is not the link's.

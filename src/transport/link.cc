@@ -1,5 +1,6 @@
 #include "transport/link.h"
 
+#include <bit>
 #include <boost/asio/io_context.hpp>
 
 #include "runtime/cluster_version.h"
@@ -209,6 +210,7 @@ void Link::Open(const wire::Handshake& handshake) {
   if (!handshake.host().empty()) context_.options.topology.SetHost(peer_, handshake.host());
   peer_cluster_versions_ = GetClusterVersions(handshake);
   backoff_ = kMinBackoff;
+  failure_count_ = 0;
   is_warm_ = false;
   has_unsent_limit_ = false;
   unacknowledged_since_ = kDistantFuture;
@@ -282,7 +284,8 @@ void Link::Fail(const Status& cause) {
   // Peers stop and start in any order, so a clean close and an early failed dial are not logged.
   const bool is_routine = cause.ok() || (absl::IsUnavailable(cause) && state_ != State::kOpen &&
                                          backoff_ < kMaxBackoff);
-  if (!is_routine) {
+  // A dead peer is dialled twice a second for as long as it stays down.
+  if (!is_routine && std::has_single_bit(++failure_count_)) {
     context_.LogWarning(
         fmt::format("link to {} at {} failed: {}", context_.options.topology.GetName(peer_),
                     context_.options.addresses[peer_.value()].ToString(), GetMessage(cause)));

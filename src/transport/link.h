@@ -105,6 +105,7 @@ class Link {
 
   boost::asio::steady_timer backoff_timer_;
   Duration backoff_;
+  uint64_t failure_count_ = 0;  // Since the link was last open, without the routine ones.
   TimePoint dial_time_;
   TimePoint keepalive_time_;
   bool may_have_pending_bytes_ = false;

@@ -2,13 +2,10 @@
 
 import itertools
 import random
-import re
 import shutil
 import signal
 import subprocess
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -164,56 +161,6 @@ def test_export_succeeds_although_row_pages_expire_during_its_wait(
         exporter = start_client(resources, cluster, "export", tmp_path / "export")
         wait_for_rows(3_600_000)
     check_promise(exporter.wait(2 * TIMEOUT_SECONDS) == 0, "the export failed")
-
-
-def test_broken_link_between_servers_does_not_flood_the_log(configure_cluster, resources):
-    cluster = configure_cluster(NamespaceCluster, partitions=3, replicas=1)
-    cluster.start()
-    gateway = cluster.get_gateway()
-    pool = resources.enter_context(ThreadPoolExecutor(1))
-
-    def count_lines():
-        return sum(cluster.count_log_lines("\n", name) for name in cluster.list_names("controller"))
-
-    with cluster.drop_packets(
-        {"server-0": ["server-1", "server-2"], "server-1": ["server-0"], "server-2": ["server-0"]}
-    ):
-        request = pool.submit(gateway.send_request, "/v1/train", make_batch(0))
-        for _ in range(12):
-            if request.done():
-                request = pool.submit(gateway.send_request, "/v1/train", make_batch(0))
-            start_time, line_count = time.monotonic(), count_lines()
-            time.sleep(5)
-            line_rate = (count_lines() - line_count) / (time.monotonic() - start_time)
-            check_promise(line_rate < 20, f"the controllers log {line_rate:.0f} lines a second")
-
-
-@pytest.mark.usefixtures("three_cores")
-def test_paused_group_does_not_evict_healthy_servers(configure_cluster, resources):
-    cluster = configure_cluster(partitions=4, replicas=3)
-    cluster.start()
-    stop_event = threading.Event()
-
-    def send_batches(producer_id):
-        for sequence in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
-            cluster.get_gateway().send_request("/v1/train", make_batch(sequence, 300, producer_id))
-
-    pool = resources.enter_context(ThreadPoolExecutor(3))
-    resources.callback(stop_event.set)
-    for index in range(3):
-        pool.submit(send_batches, f"ledger-{index}")
-    for round_index in range(40):
-        cluster.wait_until_healthy()
-        time.sleep(1)
-        log_file = cluster.get_log_file(cluster.get_coordinator())
-        log_offset = len(log_file.read_text())
-        paused_names = cluster.list_group(1 + round_index % 2)
-        with cluster.pause_nodes(*paused_names):
-            time.sleep(3)
-        name_lists = re.findall(r"removed (.*) from the view", log_file.read_text()[log_offset:])
-        removed_names = {name for text in name_lists for name in text.split(", ")}
-        removed_names -= set(paused_names)
-        check_promise(len(removed_names) <= 2, f"pausing {paused_names} removed {removed_names}")
 
 
 @pytest.mark.manual

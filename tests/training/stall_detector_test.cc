@@ -180,6 +180,20 @@ TEST_F(StallDetectorTest, ServerWithTheMostBrokenLinksFails) {
   EXPECT_EQ(failure.failed_servers, std::vector{NodeId(5)});
 }
 
+TEST_F(StallDetectorTest, ReportsFromAGroupsPauseShowNoBrokenLinkOnceItResumes) {
+  silent_servers_ = {1, 9, 17, 25, 33};
+  for (const uint32_t server : silent_servers_) failures_.Await(NodeId(server), 0ms);
+  EXPECT_FALSE(RunFor(tuning_.link_timeout));
+  reports_ = {{2, 1, Report::UNREACHABLE}};
+  EXPECT_FALSE(RunFor(1s));
+  silent_servers_.erase(1);
+  failures_.ConsumeMessage(NodeId(1), {});
+  reports_.push_back({1, 3, Report::UNREACHABLE});
+  EXPECT_FALSE(RunFor(tuning_.link_timeout - 1ms));
+  // These reports keep coming, so the links are broken after all.
+  EXPECT_EQ(RunFor(tuning_.link_timeout).value().cause, AttemptFailure::Cause::kBrokenLink);
+}
+
 TEST_F(StallDetectorTest, IdleRouterMeansALostMessageAndNoFailedServer) {
   reports_ = {{0, 0, Report::IDLE}};
   EXPECT_FALSE(RunFor(tuning_.link_timeout));

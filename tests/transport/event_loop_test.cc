@@ -120,6 +120,21 @@ TEST_P(LinkTest, MessageOvertakesAPartlySentBulkMessage) {
   EXPECT_FALSE(is_sending.get_future().get());
 }
 
+TEST(DeadPeerTest, IsLoggedLessAndLessOften) {
+  testing::internal::CaptureStderr();
+  {
+    TestNode dialer(MakeLoopOptions(0));
+    dialer.SetPeerAddress(TestNode(MakeLoopOptions(1)).loop().listen_address());
+    dialer.Start();
+    // The first five dials are too early for a warning.
+    for (size_t count = 1; count <= 5 + 7; ++count) {
+      dialer.Send(1, {"payload"});
+      ASSERT_GE(dialer.WaitForEvents(1, count).failure_count, count);
+    }
+  }
+  EXPECT_EQ(std::ranges::count(testing::internal::GetCapturedStderr(), '\n'), 3);
+}
+
 TEST_P(LinkTest, SimultaneousDialsLoseNothing) {
   for (int round = 0; round < 200; ++round) {
     TestNode first(MakeOptions(0));
