@@ -9,4 +9,4 @@ Found by a model that tested plain use.
 - **Not built.** An input for the exact value beside the quantiles would suit both types. But a quantity that never repeats would take a new input in each row, and no number tells 2.10 from 2.1.
 - **Limits.** Evenly spread integers of which under 5% repeat stay numeric, with a warning; as text they would be left out like row ids. So do ids whose label rate also has a trend.
   A rating that only takes values such as 4.1 to 4.8 becomes verbatim, and loses its order.
-- **Tests.** `RarelyRepeatedIntegersAreIdsUnlessTheirShapeOrLabelsShowAQuantity` and `OnlyFractionsThatCountLikeVersionsAreVerbatim` in `DraftSettingsTest`, and two in `tests/system/test_drafted_encodings.py`.
+- **Tests.** `RarelyRepeatedIntegersAreIdsUnlessTheirShapeOrLabelsShowAQuantity` and `OnlyFractionsThatCountLikeVersionsAreVersions` in `DraftSettingsTest`, and two in `tests/system/test_drafted_encodings.py`.

@@ -10,4 +10,4 @@ Found by a model testing the detection of version numbers, which caused it.
 
 **Test.** `test_spellings_of_a_multiplier_get_one_score`.
 
-**Cost.** Versions 2.0 to 2.9 are numeric again, so 2.10 scores as 2.1. The values alone cannot tell the two apart; it is a known issue.
+**Cost.** Versions 2.0 to 2.9 are numeric again, so 2.10 scores as 2.1. The values alone cannot tell the two apart; [a later encoding](bug-version-encoding.md) narrowed that.

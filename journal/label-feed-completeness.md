@@ -52,4 +52,4 @@ The error proposes the time of the newest message, because a truncated topic may
 ## A malformed label
 
 Its row becomes a dead letter. Stopping training whenever the id is unreadable would defeat the dead-letter topic, so each string and word of such a message counts as a possible id. A false match costs one
-dead letter. A message that does not contain its id in any form protects no row, and nothing can find that row.
+dead letter. A message that does not contain its id in any form protects no row, so [an unreadable id now stops training after all](bug-ingest-label-without-id.md).

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "model/added_fields.h"
+#include "model/sample_weights.h"
 
 namespace neurocut::api {
 namespace {
@@ -22,6 +23,8 @@ constexpr uint8_t kMaxBucketRowCount = 8;
 // Fewer rows of a backlog have one value by chance.
 constexpr size_t kMinSharedRowCount = 4;
 constexpr double kMinSharedShare = 0.9;
+// If the batch has mostly ordinary rows, their usual frauds are a larger share of all.
+constexpr double kMinWeightedSharedShare = 0.75;
 // Fewer rows may be the chargebacks of one dispute, so another batch must have had their value.
 constexpr size_t kMinUnconfirmedRowCount = 10;
 constexpr size_t kMaxRecentRowCount = 64;
@@ -34,10 +37,10 @@ constexpr size_t kKeyExpiryRowCount = 1000;
 constexpr size_t kMaxProducerCount = 4096;  // Bounds the memory of the histories.
 
 bool SharesValue(std::span<const std::span<const uint32_t>> rows, uint32_t bit_index,
-                 uint32_t value) {
+                 uint32_t value, double min_share) {
   const auto count = std::ranges::count(rows, value, [&](auto row) { return row[bit_index]; });
   return rows.size() >= kMinSharedRowCount &&
-         static_cast<double>(count) >= kMinSharedShare * static_cast<double>(rows.size());
+         static_cast<double>(count) >= min_share * static_cast<double>(rows.size());
 }
 
 }  // namespace
@@ -110,14 +113,17 @@ uint64_t KeyFieldTracker::FindDiverseFields(std::string_view labels) const {
   return mask;
 }
 
-uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, std::string_view producer_id,
-                                           uint64_t sequence) {
+uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, std::span<const float> weights,
+                                           std::string_view producer_id, uint64_t sequence) {
   if (common_values_ == nullptr) return 0;
   const uint64_t producer_hash = HashBytes(producer_id);
   auto rows = ListRows(labels, rare_label_, labels.size());
   const auto common_rows = ListRows(labels, !rare_label_, kSampleRowCount);
-  if (2 * rows.size() <= labels.size()) {
-    common_values_->AddRows(common_rows);
+  const bool has_most_rows = 2 * rows.size() > labels.size();
+  if (!has_most_rows) common_values_->AddRows(common_rows);
+  // The feed limit judges by weight, and an attack's amounts may be the weights.
+  const model::LabelRowCounts weight_sums = model::CountWeightedRows(labels, weights);
+  if (!has_most_rows && weight_sums[rare_label_] <= weight_sums[!rare_label_]) {
     total_history_.AddOrdinaryRows(labels.size());
     if (const auto entry = producer_histories_.find(producer_hash);
         entry != producer_histories_.end()) {
@@ -139,6 +145,7 @@ uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, std::string_
   if (producer_histories_.size() >= kMaxProducerCount) producer_histories_.clear();
   KeyHistory& producer_history = producer_histories_[producer_hash];
   uint64_t mask = 0;
+  const double min_share = has_most_rows ? kMinSharedShare : kMinWeightedSharedShare;
   std::vector<uint32_t> values;
   for (uint32_t bit_index = 0; bit_index < bit_count_; ++bit_index) {
     values.clear();
@@ -147,8 +154,8 @@ uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, std::string_
     const auto median = values.begin() + std::ssize(values) / 2;
     std::ranges::nth_element(values, median);
     // A value that the batch's other rows share too does not tell the labels apart.
-    const bool is_shared = *median != 0 && SharesValue(rows, bit_index, *median) &&
-                           !SharesValue(common_rows, bit_index, *median) &&
+    const bool is_shared = *median != 0 && SharesValue(rows, bit_index, *median, min_share) &&
+                           !SharesValue(common_rows, bit_index, *median, kMinSharedShare) &&
                            common_values_->IsRare(bit_index, *median);
     const auto confirms_value = [&](const RecentRow& row) {
       return row.batch_id != batch_id && row.values[bit_index] == *median;

@@ -37,12 +37,13 @@ class KeyFieldTracker {
   // The fields in which the rows of the common label have many values, of which none is frequent.
   uint64_t FindDiverseFields(std::string_view labels) const;
   // The fields in which nearly all rows of the rarer label have one value, which is rare among the
-  // common label's rows. It is 0 unless the former are most of the rows. A slow stream has too few
-  // in one batch, so the last ones of earlier such batches count too. A resend is no further
-  // evidence. A backlog that is grouped by key has one value in each batch too, so only the first
-  // few values of a field count, until ordinary batches have followed.
-  uint64_t FindSharedFields(std::string_view labels, std::string_view producer_id,
-                            uint64_t sequence);
+  // common label's rows. It is 0 unless the former are most of the rows or of their `weights`,
+  // which may be empty. A slow stream has too few in one batch, so the last ones of earlier such
+  // batches count too. A resend is no further evidence. A backlog that is grouped by key has one
+  // value in each batch too, so only the first few values of a field count, until ordinary batches
+  // have followed.
+  uint64_t FindSharedFields(std::string_view labels, std::span<const float> weights,
+                            std::string_view producer_id, uint64_t sequence);
 
  private:
   // The values that have counted as shared.

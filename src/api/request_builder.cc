@@ -246,8 +246,8 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(TrainParameter
   }
   if (!has_raw_inputs_ && hashes_field_values_) {
     request.diverse_field_mask = key_fields_.FindDiverseFields(request.labels);
-    request.shared_field_mask =
-        key_fields_.FindSharedFields(request.labels, request.producer_id, request.sequence);
+    request.shared_field_mask = key_fields_.FindSharedFields(request.labels, request.weights,
+                                                             request.producer_id, request.sequence);
   }
   if (!has_raw_inputs_) request.field_value_hash = field_value_hash_;
   return request;

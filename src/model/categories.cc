@@ -71,6 +71,7 @@ Status MakeLostDigitsError(std::string_view cause) {
 StatusOr<std::string_view> CanonicalizeFloat(std::string_view text, const FloatText& parts,
                                              std::string& buffer, CategoryRules rules) {
   if (!parts.has_exponent && parts.fraction_digits.find_first_not_of('0') != std::string::npos) {
+    if (rules.keeps_trailing_zeros) return text;
     // Not rounded to float64, because an id such as "1234567890.1609459201" needs all its digits.
     const std::string_view canonical = text.substr(0, text.find_last_not_of('0') + 1);
     if (canonical.size() == text.size() || !rules.refuses_trailing_zeros) return canonical;
@@ -78,7 +79,7 @@ StatusOr<std::string_view> CanonicalizeFloat(std::string_view text, const FloatT
         StatusCode::kInvalidArgument,
         "the category \"{0:.40}\" may be the number \"{1:.40}\", or a version or code that "
         "differs from it; list the field in the model file under features.decimal if "
-        "they are equal, or under features.verbatim if they differ",
+        "they are equal, or under features.verbatim or features.versions if they differ",
         text, canonical);
   }
   double value = 0;

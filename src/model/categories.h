@@ -19,6 +19,7 @@ inline constexpr size_t kMaxCategoryBytes = 64 << 10;
 struct CategoryRules {
   bool maps_boolean_letters = false;    // PostgreSQL's t and f become true and false.
   bool refuses_trailing_zeros = false;  // 1.10 may be a version, or a spelling of 1.1.
+  bool keeps_trailing_zeros = false;    // 1.10 is a version. This overrides the refusal.
 };
 
 // Whether `text` is empty, or is what a language or database prints for a missing value.

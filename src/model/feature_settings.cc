@@ -159,6 +159,7 @@ std::optional<FeatureSettings> ReadFeatureSettings(TomlReader& reader, uint32_t 
   features.has_strict_categories =
       reader.ReadBoolean("features.strict_categories").value_or(defaults_version >= 5);
   features.decimal = read_names("features.decimal");
+  features.versions = read_names("features.versions");
   features.added = read_names("features.added");
   features.linear_input_count =
       reader.ReadInteger("features.linear_inputs", 0, kMaxNeuronCount).value_or(0);
@@ -218,10 +219,15 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
   const auto categories =
       std::span(features.categorical).first(features.categorical.size() - features.timestamp_count);
   for (const auto& [key, names] : {std::pair("features.verbatim", &features.verbatim),
-                                   std::pair("features.decimal", &features.decimal)}) {
+                                   std::pair("features.decimal", &features.decimal),
+                                   std::pair("features.versions", &features.versions)}) {
     for (const std::string& name : *names) {
       if (names == &features.decimal && features.ListsAsVerbatim(name)) {
         return MakeError(kInvalid, "field \"{}\" is both verbatim and decimal", name);
+      }
+      if (names == &features.versions && used_names.contains(name)) {
+        return MakeError(kInvalid,
+                         "field \"{}\" is listed twice under verbatim, decimal or versions", name);
       }
       RETURN_IF_ERROR(use_name(key, name));
       if (std::ranges::find(categories, name) != categories.end()) continue;
@@ -239,10 +245,11 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
 }
 
 CategoryRules GetCategoryRules(const FeatureSettings& features, const std::string& name) {
-  return {.maps_boolean_letters = features.has_strict_categories,
-          .refuses_trailing_zeros =
-              features.has_strict_categories &&
-              std::ranges::find(features.decimal, name) == features.decimal.end()};
+  return {
+      .maps_boolean_letters = features.has_strict_categories,
+      .refuses_trailing_zeros = features.has_strict_categories &&
+                                std::ranges::find(features.decimal, name) == features.decimal.end(),
+      .keeps_trailing_zeros = std::ranges::count(features.versions, name) != 0};
 }
 
 double SumFieldWeights(const FeatureSettings& features) {
@@ -260,6 +267,7 @@ std::string FormatEncodingKeys(const FeatureSettings& features) {
   }
   text += FormatTomlNameList("verbatim", features.verbatim);
   text += FormatTomlNameList("decimal", features.decimal);
+  text += FormatTomlNameList("versions", features.versions);
   text += FormatTomlNameList("added", features.added);
   if (!features.encodings.empty()) {
     text += "encodings = [\n";
@@ -306,6 +314,10 @@ std::string FormatFeatureSettings(const FeatureSettings& features) {
 void AppendEncodingFingerprint(const FeatureSettings& features, std::string& bytes) {
   for (const std::string& name : features.verbatim) {
     bytes += "verbatim";
+    AppendValue(bytes, HashBytes(name));
+  }
+  for (const std::string& name : features.versions) {
+    bytes += "versions";
     AppendValue(bytes, HashBytes(name));
   }
   for (const std::string& name : features.added) {

@@ -21,8 +21,8 @@ CategoryRules GetCategoryRules(const FeatureSettings& features, const std::strin
 
 double SumFieldWeights(const FeatureSettings& features);
 
-// The lines of the keys linear_inputs, verbatim, decimal, added, encodings and crosses. Empty if
-// all have their defaults.
+// The lines of the keys linear_inputs, verbatim, decimal, versions, added, encodings and crosses.
+// Empty if all have their defaults.
 std::string FormatEncodingKeys(const FeatureSettings& features);
 
 // The whole table, which ReadFeatureSettings reads back unchanged.

@@ -59,6 +59,8 @@ struct FeatureSettings {
   std::vector<std::string> decimal;
   // The fields that a running cluster has added, oldest first. See model/added_fields.h.
   std::vector<std::string> added;
+  // The categories in which 1.10 differs from 1.1, but that are otherwise canonical: 1.0 equals 1.
+  std::vector<std::string> versions;
 
   bool IsAdded(const std::string& name) const {
     return std::ranges::find(added, name) != added.end();

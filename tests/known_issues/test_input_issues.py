@@ -4,9 +4,7 @@ import contextlib
 import http.server
 import threading
 
-from harness.ingest import ROW_TRACKING_MODEL, Stream
-from harness.kafka_broker import ScriptedBroker
-from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.processes import wait_until
 from harness.workload import PAYMENT_MODEL, make_transactions
 from known_issue import check_promise, known_issue
 from neurocut import Client, NeurocutError, Producer
@@ -123,18 +121,3 @@ def test_python_client_claims_an_empty_range_on_raw_inputs(start_cluster):
                     raise
 
         wait_until(claim_range, "the range is applied")
-
-
-def test_start_time_skips_older_messages_that_lack_the_label(start_cluster, resources, tmp_path):
-    broker = resources.enter_context(ScriptedBroker())
-    stream = Stream(start_cluster(ROW_TRACKING_MODEL), broker, tmp_path, resources)
-    (partition,) = broker.create_topic("payments")
-    start_time = 1_704_153_600
-    older_rows = stream.rows.create_rows(100, is_expected=False)
-    partition.append_values(({"key": row["key"]} for row in older_rows), timestamp=start_time - 60)
-    partition.append_values(stream.rows.create_rows(100), timestamp=start_time)
-    ingest = stream.start_ingest(until_end=True, start_time=start_time)
-    ingest.process.wait(TIMEOUT_SECONDS)
-    output = ingest.log_file.read_text()
-    check_promise("--skip-offsets" not in output, output)
-    stream.check_model()

@@ -13,9 +13,11 @@ def draft_model(directory, rows):
     return run_neurocut("draft", write_table(directory / "draft.csv", rows), label="fraud").stdout
 
 
-def test_version_after_a_series_from_minor_0_is_not_scored_as_an_old_one(start_cluster, tmp_path):
+def test_version_after_a_short_series_from_minor_0_is_not_scored_as_an_old_one(
+    start_cluster, tmp_path
+):
     generator = random.Random(1)
-    minors = [generator.randrange(10) for _ in range(10_000)]
+    minors = [generator.randrange(6) for _ in range(10_000)]
     rows = [
         {"app": f"2.{minor}", "fraud": int(generator.random() < (0.7 if minor < 2 else 0.01))}
         for minor in minors

@@ -87,7 +87,7 @@ def test_draft_of_few_cards_has_under_a_million_connected_inputs(tmp_path):
 @pytest.mark.parametrize(("name", "is_version"), [("appVersion", True), ("conversion", False)])
 def test_name_tells_a_version_from_tenths(train_draft, name, is_version):
     generator = random.Random(1)
-    minors = [generator.randrange(10) for _ in range(10_000)]
+    minors = [generator.randrange(6) for _ in range(10_000)]
     rows = [
         {name: f"2.{minor}", "fraud": int(generator.random() < (0.7 if minor < 2 else 0.01))}
         for minor in minors
@@ -95,6 +95,22 @@ def test_name_tells_a_version_from_tenths(train_draft, name, is_version):
     scores = compute_scores(train_draft(rows), [{name: "2.1"}, {name: "2.10"}])
     assert scores[0] > 0.4
     assert scores[1] < scores[0] / 2 if is_version else scores[1] == scores[0]
+
+
+@pytest.mark.parametrize("minor_count", [10, 12])
+def test_version_after_a_series_from_minor_0_is_not_scored_as_an_old_one(train_draft, minor_count):
+    generator = random.Random(1)
+    minors = [generator.randrange(minor_count) for _ in range(10_000)]
+    rows = [
+        {"app": f"2.{minor}", "fraud": int(generator.random() < (0.7 if minor < 2 else 0.01))}
+        for minor in minors
+    ]
+    # The Python client, JavaScript and Go write the number 2.0 as 2.
+    values = ["2.1", "2.10", "2.0", 2]
+    scores = compute_scores(train_draft(rows), [{"app": value} for value in values])
+    assert scores[0] > 0.4
+    assert scores[1] < scores[0] / 2
+    assert scores[2] == scores[3] > 0.4
 
 
 def test_a_new_version_is_not_scored_as_the_oldest(train_draft):

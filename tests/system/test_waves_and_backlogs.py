@@ -141,6 +141,20 @@ def test_backlog_of_one_terminal_does_not_multiply_false_declines(
     assert cluster.get_gateway().get_model_state() == state
 
 
+def test_attack_on_one_key_with_amounts_as_weights_is_learned(start_cluster, tmp_path, generator):
+    def add_weights(rows):
+        return [row | {"weight": min(row["amount"], 1000)} for row in rows]
+
+    history = add_weights(generate_rows(generator, HISTORY_ROW_COUNT))
+    cluster = start_trained_cluster(start_cluster, tmp_path, history, weight_column="weight")
+    for share in 0.2, 0.25, 0.3, 0.45:
+        rows = generate_rows(generator, 3000)
+        for row in rows:
+            if generator.random() < share:
+                row.update(terminal="t499", fraud=1, amount=round(generator.uniform(200, 400), 2))
+        assert find_refusal(cluster.get_gateway(), f"wave-{share}", add_weights(rows), 100) is None
+
+
 def test_backlog_with_the_usual_value_of_a_once_diverse_field_is_refused(
     start_cluster, tmp_path, generator
 ):

@@ -151,14 +151,25 @@ StatusOr<bool> LabelReader::AddMessage(KafkaMessage message, LabelProgress& prog
   }
   const StatusOr<LabelEvent> event = context_.parsers.parser().ParseLabelEvent(
       message.value(), message.timestamp_ms(), unix_time_);
+  const MalformedLabel malformed = event.ok()
+                                       ? MalformedLabel()
+                                       : context_.parsers.parser().InspectMalformedLabel(
+                                             message.value(), message.timestamp_ms(), unix_time_);
   if (is_skipped) {
-    if (!event.ok()) AddMalformedLabel(message, progress.latest_time, StoredLabel::kSkipped);
+    if (!event.ok()) AddMalformedLabel(malformed, progress.latest_time, StoredLabel::kSkipped);
     ++counts.skipped_offsets;
     return true;
   }
   if (!event.ok()) {
     DeadLetter letter{std::move(message), std::string(GetMessage(event.status()))};
-    if (context_.dead_letters == nullptr) {
+    if (malformed.lacks_id) {
+      status_ = MakeError(
+          StatusCode::kInvalidArgument,
+          "the label at offset {0} is malformed: {1}. Its id cannot be read, so its row could get "
+          "the default label. Send that label again with its id, if you can, and give "
+          "--skip-offsets {2}:{0}",
+          offset, letter.cause, context_.options.FormatSkipOption(partition_));
+    } else if (context_.dead_letters == nullptr) {
       status_ = context_.MakeMalformedError(letter);
     } else if (progress.malformed_run_length >= kMaxMalformedRunLength) {
       status_ =
@@ -169,7 +180,7 @@ StatusOr<bool> LabelReader::AddMessage(KafkaMessage message, LabelProgress& prog
                     context_.options.FormatSkipOption(partition_));
     } else {
       ++progress.malformed_run_length;
-      AddMalformedLabel(letter.message, progress.latest_time, StoredLabel::kMalformed);
+      AddMalformedLabel(malformed, progress.latest_time, StoredLabel::kMalformed);
       letters.push_back(std::move(letter));
     }
     return !is_stopped();
@@ -214,10 +225,8 @@ void LabelReader::AddEventTime(const KafkaMessage& message, const LabelEvent& ev
   progress.latest_time = std::max(progress.latest_time, time.first);
 }
 
-void LabelReader::AddMalformedLabel(const KafkaMessage& message, int64_t latest_time,
+void LabelReader::AddMalformedLabel(const MalformedLabel& malformed, int64_t latest_time,
                                     StoredLabel label) {
-  const MalformedLabel malformed = context_.parsers.parser().InspectMalformedLabel(
-      message.value(), message.timestamp_ms(), unix_time_);
   // A resent copy has the same time, and so replaces this one. A Unix time that has lost digits is
   // decades too early, and would let the labels before it count instead.
   const bool is_plausible =

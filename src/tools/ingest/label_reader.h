@@ -62,8 +62,8 @@ class LabelReader {
   // Updates the times of `progress` with a valid message.
   void AddEventTime(const KafkaMessage& message, const LabelEvent& event,
                     LabelProgress& progress) const;
-  // Keeps each row that `message` may name from getting another label or the default.
-  void AddMalformedLabel(const KafkaMessage& message, int64_t latest_time, StoredLabel label);
+  // Keeps each row that `malformed` may name from getting another label or the default.
+  void AddMalformedLabel(const MalformedLabel& malformed, int64_t latest_time, StoredLabel label);
 
   IngestContext& context_;
   KafkaClient& client_;

@@ -122,12 +122,30 @@ MalformedLabel MessageParser::InspectMalformedLabel(std::string_view value, int6
     const StatusOr<EventTime> time = ReadTime(label_event_parser_, timestamp_ms, now);
     if (time.ok()) label.time = time->first;
     if (const StatusOr<Hash128> id = ReadId(label_event_parser_); id.ok()) label.ids = {*id};
-  } else if (!options_.time_field.empty()) {
-    const StatusOr<EventTime> time = ParseEventTime(FindDamagedCell(value, options_.time_field));
-    if (time.ok() && !time->IsInFuture(now)) label.damaged_time = time->first;
+    const auto is_time_key = [this](const auto& cell) {
+      return AreKeysEquivalent(cell.first, options_.time_field);
+    };
+    label.lacks_id = label.ids.empty() && !(row_.nested_keys.empty() &&
+                                            std::ranges::all_of(row_.other_cells, is_time_key));
+  } else {
+    // A number at the end of the message may have lost digits.
+    const std::string_view id = FindDamagedCell(value, options_.id_field);
+    label.lacks_id = !HashId(id).value_or(std::nullopt) || id.end() == value.end() ||
+                     id.starts_with('{') || id.starts_with('[');
+    if (!options_.time_field.empty()) {
+      const StatusOr<EventTime> time = ParseEventTime(FindDamagedCell(value, options_.time_field));
+      if (time.ok() && !time->IsInFuture(now)) label.damaged_time = time->first;
+    }
   }
   if (label.ids.empty()) label.ids = ListPossibleIds(value);
   return label;
+}
+
+bool MessageParser::PrecedesTime(std::string_view value, int64_t timestamp_ms, int64_t now,
+                                 int64_t start_time) {
+  if (!options_.time_field.empty() && !ParseObject(label_event_parser_, value).ok()) return false;
+  const StatusOr<EventTime> time = ReadTime(label_event_parser_, timestamp_ms, now);
+  return time.ok() && time->last < start_time;
 }
 
 Status MessageParser::RemoveValues(const Status& error) const {

@@ -40,7 +40,9 @@ struct LabelEvent {
 struct MalformedLabel {
   std::optional<int64_t> time;
   std::optional<int64_t> damaged_time;  // From a message that is no JSON object. It may be wrong.
-  std::vector<Hash128> ids;             // Its id, or else each string and word that could be one.
+  // Whether it may be the label of a row that `ids` lacks. False for a malformed heartbeat.
+  bool lacks_id = true;
+  std::vector<Hash128> ids;  // Its id, or else each string and word that could be one.
 };
 
 // Whether `value` holds only white space, like a tombstone.
@@ -58,6 +60,8 @@ class MessageParser {
   StatusOr<Transaction> ParseTransaction(std::string_view value, int64_t timestamp_ms, int64_t now);
   StatusOr<LabelEvent> ParseLabelEvent(std::string_view value, int64_t timestamp_ms, int64_t now);
   MalformedLabel InspectMalformedLabel(std::string_view value, int64_t timestamp_ms, int64_t now);
+  // Whether a malformed transaction has a readable time, all of which precedes `start_time`.
+  bool PrecedesTime(std::string_view value, int64_t timestamp_ms, int64_t now, int64_t start_time);
   // Returns `error` with a placeholder for each quoted text that is no known key or option value.
   Status RemoveValues(const Status& error) const;
 

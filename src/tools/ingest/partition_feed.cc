@@ -1,6 +1,7 @@
 #include "tools/ingest/partition_feed.h"
 
 #include <algorithm>
+#include <ctime>
 
 #include "base/error_name.h"
 
@@ -179,17 +180,26 @@ void PartitionFeed::AddMessage(KafkaMessage message, StatusOr<Transaction> trans
     ++open_batch_end_;
     return;
   }
+  const int64_t start_time = context_.record.GetStartTime();
+  const bool may_have_been_learned =
+      segments_.front().generation > 0 && context_.record.HasUncertainStartTime();
   if (!transaction.ok()) {
-    AddMalformedMessage({std::move(message), std::string(GetMessage(transaction.status()))});
+    if (!may_have_been_learned &&
+        context_.parsers.parser().PrecedesTime(message.value(), message.timestamp_ms(),
+                                               std::time(nullptr), start_time)) {
+      ++open_batch_.skipped_offset_count;
+      ++open_batch_end_;
+    } else {
+      AddMalformedMessage({std::move(message), std::string(GetMessage(transaction.status()))});
+    }
     return;
   }
-  const int64_t start_time = context_.record.GetStartTime();
   if (transaction->first_time >= start_time) {
     next_row_.emplace(std::move(message), *std::move(transaction));
   } else if (context_.options.time_field.empty() && message.timestamp_ms() <= 0) {
     // The parser knows only the options, and so not that the stream has a stored start time.
     AddMalformedMessage({std::move(message), kMissingTimestampCause});
-  } else if (segments_.front().generation > 0 && context_.record.HasUncertainStartTime()) {
+  } else if (may_have_been_learned) {
     StopAt(
         message.offset(),
         MakeError(StatusCode::kInvalidArgument,

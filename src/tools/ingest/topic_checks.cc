@@ -65,7 +65,8 @@ Status CheckRetention(IngestContext& context, const std::string& topic) {
 }
 
 // Returns whether `message` is a row or a label, or else why it is malformed.
-StatusOr<bool> ParseSampledMessage(IngestContext& context, const KafkaMessage& message) {
+StatusOr<bool> ParseSampledMessage(IngestContext& context, const KafkaMessage& message,
+                                   int64_t start_time) {
   const TopicPartition partition = message.GetPartition();
   const OffsetRanges offsets = {{message.offset(), message.offset() + 1}};
   if (IsEmptyMessage(message.value()) ||
@@ -75,8 +76,10 @@ StatusOr<bool> ParseSampledMessage(IngestContext& context, const KafkaMessage& m
   MessageParser& parser = context.parsers.parser();
   const int64_t now = std::time(nullptr);
   if (partition.topic == context.options.topic) {
-    RETURN_IF_ERROR(parser.ParseTransaction(message.value(), message.timestamp_ms(), now).status());
-    return true;
+    Status status = parser.ParseTransaction(message.value(), message.timestamp_ms(), now).status();
+    if (status.ok()) return true;
+    if (parser.PrecedesTime(message.value(), message.timestamp_ms(), now, start_time)) return false;
+    return status;
   }
   ASSIGN_OR_RETURN(const LabelEvent event,
                    parser.ParseLabelEvent(message.value(), message.timestamp_ms(), now));
@@ -84,6 +87,7 @@ StatusOr<bool> ParseSampledMessage(IngestContext& context, const KafkaMessage& m
 }
 
 struct Sample {
+  int64_t start_time = 0;  // Earlier transactions are not malformed, but skipped.
   bool has_valid_message = false;
   size_t malformed_count = 0;
   Status first_error;
@@ -97,7 +101,7 @@ Status SamplePartition(IngestContext& context, const TopicPartition& partition, 
     ASSIGN_OR_RETURN(const auto messages,
                      context.brokers.FetchMessages(partition, offset, kSampleSize));
     for (const KafkaMessage& message : messages) {
-      const StatusOr<bool> is_valid = ParseSampledMessage(context, message);
+      const StatusOr<bool> is_valid = ParseSampledMessage(context, message, sample.start_time);
       sample.has_valid_message |= is_valid.value_or(false);
       sample.malformed_count += is_valid.ok() ? 0 : 1;
       sample.first_error.Update(is_valid.status());
@@ -109,7 +113,7 @@ Status SamplePartition(IngestContext& context, const TopicPartition& partition, 
 // A misspelled option must not move a whole topic to the dead-letter topic.
 Status CheckSample(IngestContext& context, const std::string& topic) {
   ASSIGN_OR_RETURN(const int32_t partition_count, context.brokers.FetchPartitionCount(topic));
-  Sample sample;
+  Sample sample{.start_time = context.options.start_time.value_or(INT64_MIN)};
   Status fetch_error;  // It matters only if no other partition has a valid message.
   for (TopicPartition partition{topic}; partition.index < partition_count; ++partition.index) {
     fetch_error.Update(SamplePartition(context, partition, sample));

@@ -81,8 +81,9 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
 
 // Returns an empty text if a categorical field can use the canonical form.
 std::string FindReasonForVerbatim(const ColumnProfile& column) {
+  // Without markers of absence, such a column can only collide in 2.1 and 2.10.
+  if (IsVersionColumn(column) && (!column.spelling_collision || column.markers.empty())) return "";
   if (column.spelling_collision) return *column.spelling_collision;
-  if (IsVersionColumn(column)) return "the values look like version numbers and not quantities";
   return column.has_fraction && column.has_dotted_code
              ? "some values with a dot are codes and not numbers"
              : "";
@@ -118,6 +119,12 @@ void DeclareSpellings(const DraftedField& field, model::FeatureSettings& feature
     warnings.push_back(
         fmt::format("in {}, {}, so it is verbatim; clients must spell its values as the file does",
                     model::QuoteTomlString(column.name), FindReasonForVerbatim(column)));
+  } else if (IsVersionColumn(column)) {
+    features.versions.push_back(column.name);
+    warnings.push_back(fmt::format(
+        "in {}, the values look like version numbers, so 2.10 differs from 2.1; if they are "
+        "quantities, make it numeric and remove it from features.versions",
+        model::QuoteTomlString(column.name)));
   } else if (column.has_fraction) {
     features.decimal.push_back(column.name);
   }

@@ -46,8 +46,13 @@ bool VersionNumberDetector::HasVersionNumbers(std::string_view column_name) cons
   if (has_other_cells_ || versions_.empty()) return false;
   if (const auto minors = versions_ | std::views::values; std::ranges::max(minors) < 10) {
     if (IsVersionName(column_name)) return true;
-    // Many JSON libraries write the quantity 1.0 as 1, which a verbatim field would not recognize.
-    if (std::ranges::count(minors, 0U) != 0) return false;
+    // A multiplier counts up from a whole number too, but seldom ends exactly at .9.
+    const auto is_complete_series = [this](uint32_t major) {
+      return std::ranges::count(versions_ | std::views::keys, major) == 10;
+    };
+    if (std::ranges::count(minors, 0U) != 0 && !is_complete_series(versions_.rbegin()->first)) {
+      return false;
+    }
   }
   size_t successor_count = 0;
   for (const auto& [major, minor] : versions_) {

@@ -16,7 +16,8 @@ class VersionNumberDetector {
 
   // Whether all cells have the form MAJOR.MINOR, and their few values mostly count up by one minor
   // version, without a carry from .9 to the next major one. A minor version 0 needs one of 10 or
-  // more beside it. Tenths may be either, so under a name like app_version they are versions.
+  // more beside it, or all up to 9. Tenths may be either, so under a name like app_version they are
+  // versions.
   bool HasVersionNumbers(std::string_view column_name) const;
 
  private:

@@ -188,14 +188,22 @@ def test_row_of_a_malformed_label_becomes_a_dead_letter(join):
     rows = append_malformed_labels(join)
     (dead_letters,) = join.broker.create_topic("dead")
     assert "Give --dead-letter-topic" in join.run_ingest(exit_status=1)
-    join.run_ingest(dead_letter_topic="dead")
+    arguments = ["--dead-letter-topic=dead"]
+    # These have no readable id. A skip still protects the rows that they name.
+    for offset in 3, 4, 6:
+        assert f"--skip-offsets chargebacks:0:{offset}\n" in join.run_ingest(
+            *arguments, exit_status=1
+        )
+        arguments.append(f"--skip-offsets=chargebacks:0:{offset}")
+    assert "Learned 74 rows" in join.run_ingest(*arguments)
     join.check_model()
     letters = [
         (re.search(rb'"id": ?"(\w+)"', value)[1].decode(), headers["neurocut.cause"])
         for _, value, headers in dead_letters.list_records()
         if headers["neurocut.topic"] == "payments"
     ]
-    assert letters == [(row["key"], "its label in the labels topic is malformed") for row in rows]
+    cause = "its label in the labels topic is malformed"
+    assert letters == [(rows[index]["key"], cause) for index in (0, 1, 4)]
 
 
 def test_row_of_a_skipped_malformed_label_is_skipped(join):
@@ -294,13 +302,24 @@ def test_second_stall_of_a_feed_without_heartbeats_teaches_no_negatives(join):
     join.check_model()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing names the row")
-def test_row_of_a_label_without_any_id_is_not_learned_as_good(join):
+@pytest.mark.parametrize(
+    "value",
+    [
+        {"fraud": 1, "time": START + DAY},
+        {"fraud": 1, "time": START + DAY, "merchant_id": "m1"},
+        b'{"fraud": 1, "id": 12',
+    ],
+)
+def test_row_of_a_label_without_any_id_is_not_learned_as_good(join, value):
     (payments,) = join.broker.create_topic("payments")
     (labels,) = create_labels_topic(join)
     join.broker.create_topic("dead")
-    append_payments(join, payments, 0, 1)
-    labels.append_values([{"fraud": 1, "time": START + DAY}])
+    (row,) = append_payments(join, payments, 0, 1)
+    labels.append_values([value])
     append_heartbeat(labels, 8)
-    join.run_ingest(dead_letter_topic="dead")
+    output = join.run_ingest(dead_letter_topic="dead", exit_status=1)
+    join.check_model()
+    append_labels(labels, 1, [row | {"fraud": 1}])
+    join.run_ingest(*re.search(r"--skip-offsets \S+", output)[0].split())
+    join.rows.expect_rows([row | {"fraud": 1}])
     join.check_model()

@@ -166,13 +166,13 @@ def test_malformed_labels_close_no_window(join):
     rows = append_payments(join, payments, 0, 20)
     append_labels(labels, 1, select_frauds(rows))
     offset = labels.end_offset
-    misspelled = {"payment": "k1", "chargeback": 1, "time": START + 9 * DAY}
+    misspelled = {"id": "k1", "chargeback": 1, "time": START + 9 * DAY}
     labels.append_values([misspelled, {"time": "2100-01-01"}, {"id": "k1", "time": START}])
     assert f"--skip-offsets chargebacks:0:{offset}\n" in join.run_ingest(exit_status=1)
     assert "Learned 0 rows" in join.run_ingest(dead_letter_topic="dead")
     causes = [headers["neurocut.cause"] for _, _, headers in dead_letters.list_records()]
     assert causes == [
-        'the id field "id" is missing',
+        'the label field "fraud" is missing',
         "the event time is in the future",
         'the label field "fraud" is missing',
     ]

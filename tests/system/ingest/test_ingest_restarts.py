@@ -150,6 +150,24 @@ def test_stream_continues_in_each_phase_of_an_upgrade(manage_cluster, tmp_path):
         learn_rows(skipped_index=12)
 
 
+@pytest.mark.parametrize("time_field", [None, "time"])
+def test_start_time_skips_older_messages_that_lack_the_label(stream, time_field):
+    (partition,) = stream.broker.create_topic("payments")
+    stream.options |= {"time_field": time_field}
+
+    def append_rows(rows, unix_time):
+        timestamp = None if time_field else unix_time
+        partition.append_values((row | {"time": unix_time} for row in rows), timestamp)
+
+    older_rows = stream.rows.create_rows(100, is_expected=False)
+    append_rows(({"key": row["key"]} for row in older_rows), START - 60)
+    assert "100 skipped offsets" in stream.run_ingest(start_time=START)
+    append_rows(stream.rows.create_rows(100), START)
+    append_rows([{"key": "unlabelled"}], START)
+    assert "offset 200 is malformed" in stream.run_ingest(exit_status=1)
+    stream.check_model()
+
+
 def test_stream_without_learned_rows_repeats_no_file_that_was_trained_since(stream, tmp_path):
     (partition,) = stream.broker.create_topic("payments")
     stream.run_ingest()

@@ -122,23 +122,23 @@ TEST(DraftSettingsTest, AbsenceMarkersCountAsTrainSendsThem) {
   for (const size_t index : {2, 3}) EXPECT_GT(encodings[index].absent_weight, 0) << index;
 }
 
-TEST(DraftSettingsTest, OnlyFractionsThatCountLikeVersionsAreVerbatim) {
-  const auto is_verbatim = [](const std::vector<std::string>& values) {
+TEST(DraftSettingsTest, OnlyFractionsThatCountLikeVersionsAreVersions) {
+  const auto is_version = [](const std::vector<std::string>& values) {
     std::string text = "x,y\n";
     for (size_t index = 0; index < 1000; ++index) {
       text += fmt::format("{},{:d}\n", values[index % values.size()], index % 7 == 0);
     }
     const model::FeatureSettings features = *DraftSettings(text).features;
-    EXPECT_EQ(features.verbatim.size() + features.numeric.size(), 1);
-    return !features.verbatim.empty();
+    EXPECT_EQ(features.versions.size() + features.numeric.size(), 1);
+    return !features.versions.empty();
   };
-  EXPECT_TRUE(is_verbatim({"2.7", "2.8", "2.9"}));
-  EXPECT_TRUE(is_verbatim({"2.9", "2.10", "2.11", "3.0", "3.1"}));
-  EXPECT_FALSE(is_verbatim({"2.8", "2.9", "3.0", "3.1"}));
-  EXPECT_FALSE(is_verbatim({"1.0", "1.5", "2.0", "2.5"}));
-  EXPECT_FALSE(is_verbatim({"1.0", "1.1", "1.2", "1.3"}));
-  EXPECT_FALSE(is_verbatim({"0.1", "0.2", "0.3"}));
-  EXPECT_FALSE(is_verbatim({"4.99", "9.99", "19.99"}));
+  EXPECT_TRUE(is_version({"2.7", "2.8", "2.9"}));
+  EXPECT_TRUE(is_version({"2.9", "2.10", "2.11", "3.0", "3.1"}));
+  EXPECT_FALSE(is_version({"2.8", "2.9", "3.0", "3.1"}));
+  EXPECT_FALSE(is_version({"1.0", "1.5", "2.0", "2.5"}));
+  EXPECT_FALSE(is_version({"1.0", "1.1", "1.2", "1.3"}));
+  EXPECT_FALSE(is_version({"0.1", "0.2", "0.3"}));
+  EXPECT_FALSE(is_version({"4.99", "9.99", "19.99"}));
 }
 
 TEST(DraftSettingsTest, RarelyRepeatedIntegersAreIdsUnlessTheirShapeOrLabelsShowAQuantity) {
