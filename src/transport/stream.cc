@@ -34,6 +34,10 @@ Status MakeSocketError(std::string_view operation, int error_number) {
                    std::generic_category().message(error_number));
 }
 
+Status MakeClosedHandshakeError() {
+  return {StatusCode::kUnavailable, "the peer closed during the TLS handshake"};
+}
+
 // The state of a stream. Pending operations share ownership, so it outlives a handler that destroys
 // the Stream.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -290,9 +294,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     input_.ShrinkToFit();
     if (is_closed_ || is_paused_) return;
     if (!is_input_ended_) return WaitForInput();
-    if (!is_open_) {
-      return Close(Status(StatusCode::kUnavailable, "the peer closed during the TLS handshake"));
-    }
+    if (!is_open_) return Close(MakeClosedHandshakeError());
     if (!is_closing_ && handlers_.on_input_end) {
       // If on_data paused and resumed, it has yet to see the input that it left.
       if (!is_delivery_pending_) handlers_.on_input_end();
@@ -304,14 +306,26 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Unlike async_read_some, a wait makes no speculative recv and needs no buffer.
   void WaitForInput() {
     if (!is_connected_ || std::exchange(is_waiting_for_input_, true)) return;
-    socket_.async_wait(tcp::socket::wait_read, Guard([this](error_code error) {
-                         if (error) return Close(MakeSocketError("receive", error.value()));
-                         // The answer to the ClientHello has the costly operations.
-                         if (!is_accepted_ || !tls_ || has_sent_bytes_) return HandleReadable();
-                         asio::use_service<HandshakeQueue>(io_context_).Enqueue(Guard([this] {
-                           HandleReadable();
-                         }));
-                       }));
+    socket_.async_wait(
+        tcp::socket::wait_read, Guard([this](error_code error) {
+          if (error) return Close(MakeSocketError("receive", error.value()));
+          // The answer to the ClientHello has the costly operations.
+          if (!is_accepted_ || !tls_ || has_sent_bytes_) return HandleReadable();
+          asio::use_service<HandshakeQueue>(io_context_)
+              .Enqueue(std::bind_front(&Connection::AnswerClientHello, shared_from_this()),
+                       BootClock::now());
+        }));
+  }
+
+  // Returns false if the client has given up while it waited, or this side has closed.
+  bool AnswerClientHello() {
+    if (is_closed_) return false;
+    if (GetPeerState() != PeerState::kOpen) {
+      Close(MakeClosedHandshakeError());
+      return false;
+    }
+    HandleReadable();
+    return true;
   }
 
   void HandleReadable() {
