@@ -262,6 +262,7 @@ void AppliedBatchTable::ApplyRecord(const wire::Record& record,
   }
   for (const wire::Batch& batch : record.omitted_batches()) OmitBatch(batch, elapsed_seconds);
   idempotency_records_.ExpireRecords(elapsed_seconds);
+  if (record.first_idle_version() != 0) return;  // Other controllers may skip this record.
   if (boundaries != nullptr && record.cluster_version() >= runtime::kClusterVersion5 &&
       resident_history_range_count_ > kMaxTotalHistoryRangeCount / 2) {
     CompactHistories(*boundaries);

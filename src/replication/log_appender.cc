@@ -24,8 +24,8 @@ Status LogAppender::CheckProgress() const {
 }
 
 void LogAppender::QueueRecord(const wire::Record& record) {
-  queued_blocks_.push_back(
-      {{storage::BlockType::kRecord, Version(record.version()), record.SerializeAsString()}});
+  queued_blocks_.push_back({{storage::BlockType::kRecord, Version(record.version()),
+                             record.SerializeAsString(), Version(record.first_idle_version())}});
   queued_byte_count_ += queued_blocks_.back().block.payload.size();
 }
 
@@ -56,9 +56,9 @@ StatusOr<std::vector<storage::LogLocation>> LogAppender::WriteBlocks(std::span<Q
                                                                      uint64_t retention_limit) {
   std::vector<storage::LogBlock> serialized_blocks;
   for (auto& [block, key, segment] : blocks) {
-    serialized_blocks.push_back(
-        {block.type, block.version,
-         segment ? segment->SerializeAsString() : std::move(block.payload)});
+    serialized_blocks.push_back({block.type, block.version,
+                                 segment ? segment->SerializeAsString() : std::move(block.payload),
+                                 block.first_idle_version});
     segment.reset();
   }
   return files.Append(serialized_blocks, retention_limit);

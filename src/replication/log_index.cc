@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/idle_records.h"
+
 namespace neurocut::replication {
 namespace {
 
@@ -31,6 +33,13 @@ const wire::Record* LogIndex::FindRecord(Version version) const {
 const wire::Record* LogIndex::FindRecordAtOrAfter(Version version) const {
   const auto found = records_.lower_bound(version);
   return found == records_.end() ? nullptr : &found->second.record;
+}
+
+const wire::Record* LogIndex::FindCoveringRecord(Version version) const {
+  const wire::Record* record = FindRecordAtOrAfter(version);
+  return record != nullptr && Version(runtime::GetFirstCoveredVersion(*record)) <= version
+             ? record
+             : nullptr;
 }
 
 std::optional<uint64_t> LogIndex::FindHash(Version version) const {
@@ -78,6 +87,11 @@ void LogIndex::MarkRecordDurable(Version version) {
   if (found == records_.end()) return;
   found->second.is_durable = true;
   newest_stored_version_ = std::max(newest_stored_version_, {version});
+  const Version first_version(runtime::GetFirstCoveredVersion(found->second.record));
+  for (auto entry = records_.lower_bound(first_version); entry != found;) {
+    if (durable_version_ == entry->first) durable_version_ = version;
+    memory_bytes_ -= records_.extract(entry++).mapped().memory_bytes;
+  }
 }
 
 LogIndex::SegmentEntry& LogIndex::InsertSegment(const wire::Segment& segment) {
@@ -98,15 +112,17 @@ void LogIndex::InsertStoredSegment(wire::Segment header, storage::LogLocation lo
 void LogIndex::AdvanceDurableVersion(Version oldest) {
   // Replay starts after the oldest record, so that record's own segments are not needed.
   if (!durable_version_ || *durable_version_ < oldest) {
-    const auto first = records_.find(oldest);
-    if (first == records_.end() || !first->second.is_durable) return;
-    durable_version_ = oldest;
+    const wire::Record* first = FindCoveringRecord(oldest);
+    if (first == nullptr || !records_.at(Version(first->version())).is_durable) return;
+    durable_version_ = Version(first->version());
   }
   const auto is_durable = [this](const wire::SegmentReference& reference) {
     return IsSegmentDurable(runtime::GetSegmentKey(reference));
   };
   for (auto next = records_.upper_bound(*durable_version_);
-       next != records_.end() && next->first == durable_version_->GetNext() &&
+       next != records_.end() &&
+       Version(runtime::GetFirstCoveredVersion(next->second.record)) <=
+           durable_version_->GetNext() &&
        next->second.is_durable && std::ranges::all_of(next->second.record.segments(), is_durable);
        ++next) {
     durable_version_ = next->first;
@@ -137,11 +153,12 @@ void LogIndex::ListMissing(std::span<const runtime::SegmentKey> open_segments,
        version <= records_.rbegin()->first && request.versions_size() < kMaxRequestedRecords &&
        request.segments_size() < kMaxRequestedSegments;
        version = version.GetNext()) {
-    const wire::Record* record = FindRecord(version);
+    const wire::Record* record = FindCoveringRecord(version);
     if (record == nullptr) {
       request.add_versions(version.value());
       continue;
     }
+    version = Version(record->version());
     if (version == needed) continue;
     for (const wire::SegmentReference& reference : record->segments()) {
       add_if_missing(runtime::GetSegmentKey(reference));

@@ -30,6 +30,8 @@ class LogIndex {
   const wire::Record* head() const;
   const wire::Record* FindRecord(Version version) const;
   const wire::Record* FindRecordAtOrAfter(Version version) const;
+  // The record of `version`, or else one that supersedes it; see runtime/idle_records.h.
+  const wire::Record* FindCoveringRecord(Version version) const;
   std::optional<uint64_t> FindHash(Version version) const;
   const SegmentEntry* FindSegment(runtime::SegmentKey key) const;
   SegmentEntry* FindMutableSegment(runtime::SegmentKey key);
@@ -46,7 +48,7 @@ class LogIndex {
   // Whether the hash chain excludes `record`, whose hash is `hash`.
   bool ContradictsRecord(const wire::Record& record, uint64_t hash) const;
   void InsertRecord(wire::Record record, uint64_t hash);
-  // Has no effect if the record has been removed.
+  // Removes the records that it supersedes. Has no effect if the record has been removed.
   void MarkRecordDurable(Version version);
   // Returns the entry of `segment`, which may have existed before.
   SegmentEntry& InsertSegment(const wire::Segment& segment);

@@ -34,7 +34,9 @@ void LogRepairer::HandleRequest(NodeId peer, const wire::LogRequest& request) {
   wire::Envelope message;
   wire::LogReply& reply = *message.mutable_log_reply();
   for (const uint64_t version : request.versions()) {
-    if (const wire::Record* record = log_.FindRecord(Version(version))) {
+    const wire::Record* record = log_.FindCoveringRecord(Version(version));
+    if (record != nullptr &&
+        (reply.records().empty() || reply.records().rbegin()->version() != record->version())) {
       *reply.add_records() = *record;
     }
   }

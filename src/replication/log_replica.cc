@@ -87,7 +87,7 @@ void LogReplica::AddRecord(const wire::Record& record) {
         "the history has forked at version {}: a record contradicts this controller's log",
         record.version()));
   }
-  if (FindRecord(version) != nullptr) return;
+  if (FindCoveringRecord(version) != nullptr) return;
   if (Status status = AdoptVersions(environment_, record); !status.ok())
     return environment_.Halt(status);
   index_.InsertRecord(record, hash);

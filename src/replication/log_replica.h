@@ -40,6 +40,9 @@ class LogReplica {
   const wire::Record* FindRecordAtOrAfter(Version version) const {
     return index_.FindRecordAtOrAfter(version);
   }
+  const wire::Record* FindCoveringRecord(Version version) const {
+    return index_.FindCoveringRecord(version);
+  }
   const wire::Segment* FindSegmentHeader(runtime::SegmentKey key) const;
   bool IsSegmentDurable(runtime::SegmentKey key) const { return index_.IsSegmentDurable(key); }
   std::optional<uint64_t> FindHash(Version version) const { return index_.FindHash(version); }

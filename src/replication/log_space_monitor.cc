@@ -13,6 +13,8 @@ constexpr Duration kMeasurementInterval = 1s;
 constexpr double kLowShare = 0.7;
 constexpr double kExhaustedShare = 0.85;
 constexpr double kLargeShare = kLowShare / 2;
+// Empty steps go on while the log is full, so etcd's database and the idle records need this room.
+constexpr uint64_t kReservedBytes = 128 << 10;
 // With the shares above, a retained log that outgrows its disk leaves at most 43 MB and 18 MB free.
 constexpr uint64_t kMaxCountedRetainedBytes = 100 * storage::kBytesPerMegabyte;
 
@@ -26,6 +28,7 @@ StatusOr<DiskUsage> MeasureUsage(runtime::Directory& directory) {
   DiskUsage usage;
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListFiles());
   ASSIGN_OR_RETURN(usage.free_bytes, directory.GetFreeBytes());
+  usage.free_bytes -= std::min(usage.free_bytes, kReservedBytes);
   for (const std::string& name : names) {
     // A trim may remove the file meanwhile.
     if (name.starts_with(storage::kLogPrefix))

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/idle_records.h"
+
 namespace neurocut::replication {
 namespace {
 
@@ -169,8 +171,9 @@ std::vector<storage::LogBlock> RetainedLogRepairer::TakeMissingBlocks(
   for (wire::Record record; const std::string& bytes : reply.records()) {
     if (!record.ParseFromString(bytes)) continue;
     last_record_version = record.version();
-    if (!IsMissing(record.version())) continue;
-    IncompleteStep& step = steps[record.version()] = {.record_bytes = bytes};
+    if (!IsAnyMissing(runtime::GetFirstCoveredVersion(record), record.version())) continue;
+    IncompleteStep& step = steps[record.version()] = {
+        .record_bytes = bytes, .first_idle_version = record.first_idle_version()};
     for (const wire::SegmentReference& reference : record.segments()) {
       step.segment_keys.insert(runtime::GetSegmentKey(reference));
     }
@@ -185,8 +188,10 @@ std::vector<storage::LogBlock> RetainedLogRepairer::TakeMissingBlocks(
       steps[version] = std::move(step);
       continue;
     }
-    RemoveMissingVersion(version);
-    blocks.push_back({storage::BlockType::kRecord, Version(version), std::move(step.record_bytes)});
+    RemoveMissingVersions(step.first_idle_version != 0 ? step.first_idle_version : version,
+                          version);
+    blocks.push_back({storage::BlockType::kRecord, Version(version), std::move(step.record_bytes),
+                      Version(step.first_idle_version)});
     while (!copied_segments.empty() && copied_segments.begin()->first + lifetime < version) {
       copied_segments.erase(copied_segments.begin());
     }
@@ -204,17 +209,19 @@ std::vector<storage::LogBlock> RetainedLogRepairer::TakeMissingBlocks(
   return blocks;
 }
 
-bool RetainedLogRepairer::IsMissing(uint64_t version) const {
-  const auto range = missing_versions_.lower_bound(version);
-  return range != missing_versions_.end() && range->second <= version;
+bool RetainedLogRepairer::IsAnyMissing(uint64_t first_version, uint64_t last_version) const {
+  const auto range = missing_versions_.lower_bound(first_version);
+  return range != missing_versions_.end() && range->second <= last_version;
 }
 
-void RetainedLogRepairer::RemoveMissingVersion(uint64_t version) {
-  const auto range = missing_versions_.lower_bound(version);
-  const auto [last, first] = *range;
-  missing_versions_.erase(range);
-  if (first < version) missing_versions_[version - 1] = first;
-  if (version < last) missing_versions_[last] = version + 1;
+void RetainedLogRepairer::RemoveMissingVersions(uint64_t first_version, uint64_t last_version) {
+  while (IsAnyMissing(first_version, last_version)) {
+    const auto range = missing_versions_.lower_bound(first_version);
+    const auto [last, first] = *range;
+    missing_versions_.erase(range);
+    if (first < first_version) missing_versions_[first_version - 1] = first;
+    if (last_version < last) missing_versions_[last] = last_version + 1;
+  }
 }
 
 void RetainedLogRepairer::FinishSource(bool is_at_end) {

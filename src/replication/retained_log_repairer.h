@@ -36,6 +36,7 @@ class RetainedLogRepairer {
   };
   struct IncompleteStep {
     std::string record_bytes;
+    uint64_t first_idle_version = 0;
     std::set<runtime::SegmentKey> segment_keys;
   };
   // The reading of one controller's files.
@@ -62,8 +63,8 @@ class RetainedLogRepairer {
   // segments, because a reader drops the segments that are much older than its last record. For the
   // same reason, a shared segment is repeated after a much newer record.
   std::vector<storage::LogBlock> TakeMissingBlocks(const wire::LogReadReply& reply);
-  void RemoveMissingVersion(uint64_t version);
-  bool IsMissing(uint64_t version) const;
+  void RemoveMissingVersions(uint64_t first_version, uint64_t last_version);
+  bool IsAnyMissing(uint64_t first_version, uint64_t last_version) const;
   void FinishSource(bool is_at_end);
   void ScheduleReread(NodeId peer);
   void HandleWriteError(const Status& error);

@@ -78,7 +78,7 @@ void TableReplica::InstallSnapshot(const wire::AppliedBatchTableSnapshot& snapsh
 }
 
 const wire::Record* TableReplica::FindApplicableRecord() const {
-  const wire::Record* record = index_.FindRecord(table_.version().GetNext());
+  const wire::Record* record = index_.FindCoveringRecord(table_.version().GetNext());
   const auto has_header = [this](const wire::SegmentReference& reference) {
     return index_.FindSegment(runtime::GetSegmentKey(reference)) != nullptr;
   };

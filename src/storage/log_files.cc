@@ -16,6 +16,8 @@ constexpr std::string_view kCopyPrefix = "copy-";
 constexpr const char* kPartialBlockName = "copy-block.tmp";  // Open removes it, by its prefix.
 constexpr size_t kBlockPartBytes = 4 << 20;
 constexpr uint64_t kMaxFileSize = 64 << 20;
+// Superseded records are removed with their whole file, so a file ends after this many idle ones.
+constexpr size_t kMaxIdleRecordCount = 16;
 
 bool IsFileFull(const BlockWriter& writer, uint64_t retention_limit) {
   return writer.size() >= kMaxFileSize ||
@@ -158,7 +160,7 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
     wire::Record record;
     wire::Segment segment;
     if (block->type == BlockType::kRecord && record.ParseFromString(block->payload)) {
-      file.AddBlock(block->type, record.version());
+      file.AddBlock(block->type, record.version(), record.first_idle_version());
       contents.records.push_back(std::move(record));
     } else if (block->type == BlockType::kSegment && segment.ParseFromString(block->payload)) {
       file.AddBlock(block->type, segment.last_version());
@@ -174,7 +176,9 @@ Status LogFiles::ScanFile(uint64_t file_number, LogContents& contents) {
 
 StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> blocks,
                                                     uint64_t retention_limit) {
-  if (!writer_ || IsFileFull(*writer_, retention_limit)) {
+  if (!writer_ || IsFileFull(*writer_, retention_limit) ||
+      idle_record_count_ >= kMaxIdleRecordCount) {
+    idle_record_count_ = 0;
     ASSIGN_OR_RETURN(
         writer_, BlockWriter::Create(directory_, GetLogName(++file_number_), kLogFormatVersion));
     RETURN_IF_ERROR(directory_.Sync());
@@ -185,11 +189,31 @@ StatusOr<std::vector<LogLocation>> LogFiles::Append(std::span<const LogBlock> bl
   for (const LogBlock& block : blocks) {
     ASSIGN_OR_RETURN(const uint64_t offset, writer_->Append(block.type, block.payload));
     locations.push_back({file_number_, offset});
-    file.AddBlock(block.type, block.version.value());
+    file.AddBlock(block.type, block.version.value(), block.first_idle_version.value());
   }
   RETURN_IF_ERROR(writer_->Sync());
   file.size = writer_->size();
+  for (const LogBlock& block : blocks) {
+    if (block.first_idle_version == Version()) continue;
+    ++idle_record_count_;
+    RETURN_IF_ERROR(RemoveSupersededFiles(block));
+  }
   return locations;
+}
+
+Status LogFiles::RemoveSupersededFiles(const LogBlock& idle_record) {
+  for (auto entry = files_.begin(); entry != files_.end();) {
+    const LogFileSummary& file = entry->second;
+    if (file.has_segments || Version(file.oldest_version) != idle_record.first_idle_version ||
+        Version(file.newest_version) >= idle_record.version ||
+        unreadable_ranges_.contains(file.name)) {
+      ++entry;
+      continue;
+    }
+    RETURN_IF_ERROR(directory_.RemoveFile(file.name));
+    entry = files_.erase(entry);
+  }
+  return OkStatus();
 }
 
 StatusOr<std::optional<LogLocation>> LogFiles::AppendBlockPart(const LogBlock& block) {
@@ -286,7 +310,7 @@ Status LogFiles::StageCopies(std::span<const LogBlock> blocks) {
     // A record's segments follow it, and stay in its file.
     do {
       RETURN_IF_ERROR(writer.Append(block->type, block->payload).status());
-      file.AddBlock(block->type, block->version.value());
+      file.AddBlock(block->type, block->version.value(), block->first_idle_version.value());
       ++block;
     } while (block != blocks.end() &&
              (block->type != BlockType::kRecord || !IsFileFull(writer, GetRetentionLimit())));

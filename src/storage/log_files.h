@@ -38,6 +38,7 @@ struct LogBlock {
   BlockType type = BlockType::kRecord;
   Version version;
   std::string payload;
+  Version first_idle_version;  // That of a record.
 };
 
 // Returns a header, which has the sizes of each batch's rows and labels instead of their bytes.
@@ -66,7 +67,8 @@ class LogFiles {
   // Call first. What it returns is durable, even if the last process never synced it.
   StatusOr<LogContents> Open();
   // Returns once all `blocks` are durable. Retained files are removed whole, so a file ends at a
-  // small share of `retention_limit`, unless that is 0.
+  // small share of `retention_limit`, unless that is 0. It then removes the files that hold only
+  // records which `blocks` supersede.
   StatusOr<std::vector<LogLocation>> Append(std::span<const LogBlock> blocks,
                                             uint64_t retention_limit = 0);
   // Syncs the next part of `block` to a temporary file, so that Append can be called in between.
@@ -113,6 +115,7 @@ class LogFiles {
   bool HasBecomeReadable(const std::string& name, UnreadableRange range) const;
   StatusOr<Block> ReadBlockAndRecordError(const std::string& name);
   Status ScanFile(uint64_t file_number, LogContents& contents);
+  Status RemoveSupersededFiles(const LogBlock& idle_record);
   void PropagateHeadVersions();
   Status ReadAppliedBatchTable(std::span<const std::string> file_names, LogContents& contents);
   StatusOr<std::string> ReadAppliedBatchTablePage(std::span<const std::string> file_names,
@@ -127,6 +130,7 @@ class LogFiles {
   std::multimap<std::string, UnreadableRange> unreadable_ranges_;  // By file name.
   uint64_t file_number_ = 0;
   std::optional<BlockWriter> writer_;
+  size_t idle_record_count_ = 0;            // In the file of writer_.
   std::optional<BlockWriter> part_writer_;  // Of the block that AppendBlockPart has begun.
   size_t part_offset_ = 0;                  // In its payload.
   std::vector<LogFileSummary> copies_;

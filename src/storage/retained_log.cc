@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/bytes.h"
+#include "runtime/idle_records.h"
 
 namespace neurocut::storage {
 namespace {
@@ -27,9 +28,9 @@ bool OverlapsRead(const wire::LogRead& read, uint64_t first_version, uint64_t la
 }
 
 void AddBlockIfNeeded(Block block, const wire::LogRead& read, wire::LogReadReply& reply) {
-  if (wire::Record record; block.type == BlockType::kRecord &&
-                           record.ParseFromString(block.payload) &&
-                           OverlapsRead(read, record.version(), record.version())) {
+  if (wire::Record record;
+      block.type == BlockType::kRecord && record.ParseFromString(block.payload) &&
+      OverlapsRead(read, runtime::GetFirstCoveredVersion(record), record.version())) {
     reply.add_records(std::move(block.payload));
   } else if (wire::Segment segment;
              block.type == BlockType::kSegment && segment.ParseFromString(block.payload) &&
@@ -40,9 +41,10 @@ void AddBlockIfNeeded(Block block, const wire::LogRead& read, wire::LogReadReply
 
 }  // namespace
 
-void LogFileSummary::AddBlock(BlockType type, uint64_t version) {
+void LogFileSummary::AddBlock(BlockType type, uint64_t version, uint64_t first_idle_version) {
+  has_segments |= type == BlockType::kSegment;
   if (type == BlockType::kRecord) head_version = std::max(head_version.value_or(0), version);
-  oldest_version = std::min(oldest_version, version);
+  oldest_version = std::min(oldest_version, first_idle_version != 0 ? first_idle_version : version);
   newest_version = std::max(newest_version, version);
 }
 

@@ -26,7 +26,7 @@ inline constexpr uint64_t kFilesPerRetentionLimit = 16;
 
 // The version of a block is that of its record, or the last_version of its segment.
 struct LogFileSummary {
-  void AddBlock(BlockType type, uint64_t version);
+  void AddBlock(BlockType type, uint64_t version, uint64_t first_idle_version = 0);
   // Files expire in the order of this value. An earlier release stored no head_version, and its
   // files without a block expire first.
   uint64_t GetExpiryVersion() const {
@@ -35,12 +35,13 @@ struct LogFileSummary {
   bool IsNeededBy(const wire::LogRead& read) const;
 
   std::string name;
-  uint64_t size = 0;  // Of its durable part.
-  uint64_t oldest_version = UINT64_MAX;
+  uint64_t size = 0;                     // Of its durable part.
+  uint64_t oldest_version = UINT64_MAX;  // An idle record counts for all versions that it covers.
   uint64_t newest_version = 0;
   // Of the log's newest record at the file's last write. It orders files more exactly than
   // newest_version, which a segment raises by its lifetime.
   std::optional<uint64_t> head_version;
+  bool has_segments = false;  // Not known for a retained file.
 };
 
 using LogFileSummaries = std::map<uint64_t, LogFileSummary>;  // By file number.

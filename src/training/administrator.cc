@@ -132,7 +132,7 @@ void Administrator::FillReport(const wire::Record* head, wire::ClusterReport& re
 
 // A rollback or a correction moves the checkpoint back to an older state.
 const wire::Record* Administrator::FindCheckpointRecord(const wire::Record& head) const {
-  const wire::Record* record = parts_.log.FindRecord(Version(head.checkpoint().version()));
+  const wire::Record* record = parts_.log.FindCoveringRecord(Version(head.checkpoint().version()));
   if (record == nullptr || record->state() != head.checkpoint().state() ||
       (!state_->snapshots().empty() &&
        state_->snapshots().rbegin()->record().state().version() > record->state().version())) {
@@ -140,7 +140,7 @@ const wire::Record* Administrator::FindCheckpointRecord(const wire::Record& head
   }
   // The snapshot stands for every version that has its state.
   for (const wire::Record* next = record; next != nullptr && next->state() == record->state();
-       next = parts_.log.FindRecord(Version(record->version() + 1))) {
+       next = parts_.log.FindCoveringRecord(Version(record->version() + 1))) {
     record = next;
   }
   return record;

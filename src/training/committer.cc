@@ -3,8 +3,24 @@
 #include <utility>
 
 #include "replication/lineage.h"
+#include "runtime/cluster_version.h"
 
 namespace neurocut::training {
+namespace {
+
+// Returns 0 unless `record`, the successor of `head`, belongs to an idle run.
+uint64_t ChooseFirstIdleVersion(const wire::Record& head, const wire::Record& record) {
+  if (runtime::GetClusterVersion(head) < runtime::kClusterVersion5 || !record.is_log_full() ||
+      record.state() != head.state() || !record.segments().empty() || record.has_admin_state()) {
+    return 0;
+  }
+  // A controller that skips the superseded records must still learn each of their epochs.
+  const uint64_t version = head.first_idle_version();
+  return version == 0 || replication::HasDroppedEpochOf(record, version) ? record.version()
+                                                                         : version;
+}
+
+}  // namespace
 
 Committer::Committer(Parts parts)
     : parts_(parts),
@@ -87,6 +103,7 @@ void Committer::Commit(wire::Record record, const AttemptDriver* attempt) {
   candidates.set_checkpoint_target_version(parts_.checkpoints.GetTargetVersion());
   record.set_step_row_limit(parts_.sizer.capacity());
   record.set_is_log_full(parts_.peers.GetMajorityLogSpace() != wire::Heartbeat::SUFFICIENT);
+  if (head_) record.set_first_idle_version(ChooseFirstIdleVersion(*head_, record));
   record.set_elapsed_ms(initial_elapsed_ms_ + (parts_.environment.GetTime() - start_time_) / 1ms);
   parts_.admin.FillRollbackPins(record);
   parts_.peers.CopyTimestamps(record);

@@ -48,7 +48,7 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
     replicas_.Reset(head->state(), runtime::ServerSet(head->view()));
     sizer_.ResumeFrom(head->step_row_limit());
     const uint64_t target_version = head->rollback_candidates().checkpoint_target_version();
-    if (const wire::Record* target = log.FindRecord(Version(target_version));
+    if (const wire::Record* target = log.FindCoveringRecord(Version(target_version));
         target != nullptr && target_version > head->checkpoint().version()) {
       checkpoints_.ResumeCheckpoint(*target);
     }

@@ -14,11 +14,12 @@ bool IsReplayable(const replication::LogReplica& log, const wire::StateId& state
   const wire::Record* previous = log.FindRecord(Version(state.version()));
   if (previous == nullptr || previous->state() != state) return false;
   for (uint64_t version = state.version() + 1; version <= head.state().version(); ++version) {
-    const wire::Record* record = log.FindRecord(Version(version));
+    const wire::Record* record = log.FindCoveringRecord(Version(version));
     if (record == nullptr || (record->segments().empty() && record->state() != previous->state())) {
       return false;
     }
     previous = record;
+    version = record->version();
   }
   return true;
 }

@@ -180,7 +180,7 @@ bool Recovery::StartRestore(const wire::Record& head) {
   // Only the fallback is known to precede the steps that corrupt memory has affected.
   if (!unverified_steps_ids_.empty()) std::ranges::reverse(checkpoints);
   for (const wire::Checkpoint& checkpoint : checkpoints) {
-    const wire::Record* record = log_.FindRecord(Version(checkpoint.version()));
+    const wire::Record* record = log_.FindCoveringRecord(Version(checkpoint.version()));
     if (record == nullptr) {
       detail_ = fmt::format("the log lacks the record of version {}", checkpoint.version());
       continue;
@@ -195,6 +195,7 @@ bool Recovery::StartRestore(const wire::Record& head) {
     checkpoint_ = checkpoint;
     replayed_steps_ids_ = unverified_steps_ids_;
     wire::Record position = *record;
+    position.set_version(checkpoint.version());
     *position.mutable_state() = checkpoint.state();
     ResetPosition(std::move(position), {});
     return true;
@@ -272,10 +273,10 @@ void Recovery::FillDesiredState(NodeId server, wire::DesiredState& desired_state
 std::optional<Recovery::ReplayStep> Recovery::FindStepAfter(Version version) const {
   const wire::Record* record = nullptr;
   do {
-    version = version.GetNext();
-    record = log_.FindRecord(version);
-  } while (record != nullptr && record->segments().empty());
-  if (record == nullptr) return std::nullopt;
+    record = log_.FindCoveringRecord(version.GetNext());
+    if (record == nullptr) return std::nullopt;
+    version = Version(record->version());
+  } while (record->segments().empty());
   ReplayStep step{*record};
   for (const wire::SegmentReference& reference : record->segments()) {
     const runtime::SegmentKey key = runtime::GetSegmentKey(reference);
@@ -368,8 +369,9 @@ bool Recovery::NeedsCorrection(const wire::Record& head) const {
 
 bool Recovery::HasReplayedLog(const wire::Record& head) const {
   for (uint64_t version = position_->version() + 1; version <= head.version(); ++version) {
-    const wire::Record* record = log_.FindRecord(Version(version));
+    const wire::Record* record = log_.FindCoveringRecord(Version(version));
     if (record == nullptr || !record->segments().empty()) return false;
+    version = record->version();
   }
   return true;
 }

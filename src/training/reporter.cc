@@ -107,7 +107,7 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
 // record's timestamps name the processes that the coordinator knew when it built the record.
 bool Reporter::HasLogFromBeforeItsStart(NodeId controller, Version durable_version) const {
   if (log_.head() == nullptr || durable_version >= Version(log_.head()->version())) return true;
-  const wire::Record* record = log_.FindRecord(durable_version);
+  const wire::Record* record = log_.FindCoveringRecord(durable_version);
   return record != nullptr &&
          std::ranges::count(record->timestamps(),
                             peers_.GetHeartbeat(controller).timestamp().incarnation(),

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/open_segments.h"
+#include "runtime/cluster_version.h"
 #include "runtime/guards.h"
 
 namespace neurocut::training {
@@ -21,7 +22,10 @@ using Phase = AttemptDriver::Phase;
 
 TimePoint StepMode::Advance() {
   if (!parts_.step.empty()) return AdvanceOpenStep();
-  if (!parts_.committer.IsTableCurrent() || CommitAdminActionIfReady() || IsLogExhausted()) {
+  if (!parts_.committer.IsTableCurrent() || CommitAdminActionIfReady()) return kDistantFuture;
+  // In later cluster versions, empty steps supersede each other and so take no further space.
+  if (runtime::GetClusterVersion(parts_.committer.head()) < runtime::kClusterVersion5 &&
+      IsLogExhausted()) {
     return kDistantFuture;
   }
   return StartStepIfDue();
@@ -61,7 +65,8 @@ TimePoint StepMode::StartStepIfDue() {
       !parts_.failure_classifier.DecideBatchStart(parts_.replicas.view());
   // With the scaled timeouts, one lost message of the next attempt would stop commits.
   if (is_control_interval) parts_.attempts.ResetTimeouts();
-  const bool starts_batches = !is_control_interval && !parts_.attempts.IsHistoryFull();
+  const bool starts_batches =
+      !is_control_interval && !parts_.attempts.IsHistoryFull() && !IsLogExhausted();
   const bool has_work = (parts_.batches.has_waiting_batches() && starts_batches) ||
                         parts_.batches.has_unassigned_answers();
   // An idle cluster commits empty steps, which prove that its version is still the newest.

@@ -2,21 +2,18 @@
 
 import itertools
 import random
-import shutil
 import signal
-import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from harness.namespaces import NamespaceCluster
 from harness.processes import TIMEOUT_SECONDS, wait_until
-from harness.workload import PAYMENT_MODEL, make_batch
+from harness.workload import make_batch
 from known_issue import (
     check_promise,
     is_scoring,
     known_issue,
-    needs_root,
     poll_condition,
     start_client,
 )
@@ -49,35 +46,6 @@ def test_restarted_controller_of_a_bare_majority_restores_service(
         poll_condition(lambda: is_scoring(gateway), 20),
         "a majority of the controllers has run for 20 s with intact disks, and no score is served",
     )
-
-
-@needs_root
-def test_scores_are_served_while_one_of_two_zones_stays_down(configure_cluster, resources):
-    """Controller disks with 300 kB of free space shorten the run."""
-    cluster = configure_cluster(
-        model_text=PAYMENT_MODEL + "fan_out = 10\ndense_neurons = 4\n", checkpoint_interval_ms=500
-    )
-    disks = [cluster.get_data_directory(name) for name in cluster.list_names("controller")]
-    for disk in disks:
-        disk.mkdir(parents=True)
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", disk], check=True)
-        resources.callback(subprocess.run, ["umount", "--lazy", disk], check=True)
-    cluster.start()
-    gateway = cluster.get_gateway()
-    gateway.train_batch(make_batch(0))
-    cluster.wait_for_checkpoint()
-    for disk in disks:
-        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 300_000))
-    cluster.kill_nodes("server-1")
-    deadline = time.monotonic() + 4 * TIMEOUT_SECONDS
-    sequence = 1
-    while time.monotonic() < deadline:
-        sequence += gateway.send_request("/v1/train", make_batch(sequence, 1000)).status_code == 200
-        check_promise(
-            poll_condition(lambda: is_scoring(gateway), 10),
-            f"no score for 10 s: {gateway.fetch_json('/v1/status')['detail']}",
-        )
-        time.sleep(0.1)
 
 
 def test_recovery_finishes_although_some_checkpoint_reads_are_slow(configure_cluster):

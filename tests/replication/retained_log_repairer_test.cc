@@ -113,6 +113,16 @@ TEST(RetainedLogRepairerTest, CopyOfACopyKeepsStepsThatShareASegment) {
   }
 }
 
+TEST(RetainedLogRepairerTest, IdleRecordIsCopiedForTheVersionsThatItSupersedes) {
+  wire::Record record;
+  record.set_version(kFallbackVersion + 500);
+  record.set_first_idle_version(900);
+  wire::LogReadReply reply;
+  reply.add_records(record.SerializeAsString());
+  EXPECT_EQ(CountRecords(CopyToNewDisk({reply, MakeReply({950}, false)})), 1);
+  EXPECT_EQ(CountRecords(CopyToNewDisk({reply})), 1);
+}
+
 TEST(RetainedLogRepairerTest, RecordThatMayPrecedeASegmentDoesNotExpireIt) {
   EXPECT_EQ(CountRecords(CopyToNewDisk({MakeReply({900}, true), MakeReply({11}, false)})), 2);
 }

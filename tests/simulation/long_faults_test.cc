@@ -114,7 +114,8 @@ TEST(LongFaultsTest, LogStopsGrowingWhileTheOtherDomainIsDown) {
       FillLogs(run);
       const uint32_t controller = run.cluster.topology().GetController(0).value();
       const uint64_t peak_bytes = MeasurePeakBytes(run, controller, 90s);
-      EXPECT_EQ(MeasurePeakBytes(run, controller, 20s), peak_bytes);
+      // The 200 further records take 50 kB, but supersede each other.
+      EXPECT_LE(MeasurePeakBytes(run, controller, 20s), peak_bytes + 500);
       EXPECT_GT(*GetDisk(run, controller).GetFreeBytes(), peak_bytes / 50);
       if (loses_all_power) run.LoseAllPower(100ms);
       run.cluster.Start(NodeId(1));
@@ -133,10 +134,12 @@ TEST(LongFaultsTest, LogStopsGrowingAtTheControllersMemoryLimit) {
     EXPECT_TRUE(run.scheduler.RunUntil([&] { return GetHead(run).is_log_full(); }, 60s));
     run.scheduler.RunFor(5s);
     EXPECT_EQ(run.clients.counters().refused_score_count, 0);
-    run.scheduler.RunFor(90s);
-    const uint64_t version = GetHead(run).version();
-    run.scheduler.RunFor(10s);
-    EXPECT_EQ(GetHead(run).version(), version);
+    run.cluster.set_interceptor([](NodeId, NodeId, wire::Envelope& message) {
+      EXPECT_NE(message.heartbeat().log_space(), wire::Heartbeat::EXHAUSTED);
+      return true;
+    });
+    run.scheduler.RunFor(100s);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
     run.cluster.Start(NodeId(1));
     EXPECT_TRUE(run.scheduler.RunUntil([&] { return !GetHead(run).is_log_full(); }, 30s));
   };
@@ -159,9 +162,10 @@ TEST(LongFaultsTest, ExhaustedLogIsTrimmedAFewCheckpointsAfterTheDomainReturns) 
       disk.set_capacity(disk.CountBytes() * 9 / 8);
     }
     run.scheduler.RunFor(2s);
-    const uint64_t version = GetHead(run).version();
-    run.scheduler.RunFor(2s);
-    EXPECT_EQ(GetHead(run).version(), version);
+    const uint64_t byte_count = MeasurePeakBytes(run, controllers[0].value(), 4s);
+    run.clients.TakeCounters();
+    EXPECT_LE(MeasurePeakBytes(run, controllers[0].value(), 10s), byte_count + 500);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
     run.cluster.Start(NodeId(1));
     EXPECT_TRUE(run.scheduler.RunUntil([&] { return !GetHead(run).is_log_full(); }, 30s));
   });

@@ -89,6 +89,22 @@ Status VisitSteps(runtime::Directory& directory, const std::string& cluster_id, 
 }
 
 Status StepWriter::AppendStep(archive::Step step) {
+  const uint64_t first_idle_version = step.record().first_idle_version();
+  if (first_idle_version == 0) return AppendSingleStep(std::move(step));
+  for (const auto [first, last] :
+       ListGaps(index_.ListSteps(), first_idle_version, step.record().version())) {
+    step.mutable_record()->set_version(first);
+    RETURN_IF_ERROR(AppendSingleStep(step));
+    if (first == last) continue;
+    step.mutable_record()->set_version(last);
+    omitted_step_ = step;
+    file_.versions.last = last;
+    index_.runs[file_.versions.first] = file_;
+  }
+  return OkStatus();
+}
+
+Status StepWriter::AppendSingleStep(archive::Step step) {
   const wire::Record& record = step.record();
   const uint64_t version = record.version();
   NEUROCUT_CHECK(index_.FindRun(version) == nullptr);

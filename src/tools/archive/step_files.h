@@ -31,12 +31,14 @@ class StepWriter {
   StepWriter(runtime::Directory& directory, std::string cluster_id, ReplayIndex& index)
       : directory_(directory), cluster_id_(std::move(cluster_id)), index_(index) {}
 
-  // Steps may come in any order, but `index` must lack each.
+  // Steps may come in any order, but `index` must lack each. An idle step is also appended for
+  // the earlier versions that it covers and that `index` lacks.
   Status AppendStep(archive::Step step);
   // Makes all appended steps durable and visible to readers.
   Status PublishFile();
 
  private:
+  Status AppendSingleStep(archive::Step step);
   Status StartFile(const StepRun& file);
   Status WriteStep(const archive::Step& step);
 

@@ -1,10 +1,12 @@
 """A controller's disk stays full unless the controller removes its own files."""
 
 import shutil
+import time
 
 import pytest
 from harness.processes import wait_until
-from harness.workload import PAYMENT_MODEL, make_batch
+from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
+from test_archive import AuditedCluster
 from test_disk_faults import fill_disk, mount_small_disk
 
 OBSOLETE_LOG_BYTES = 100 << 20
@@ -27,6 +29,54 @@ def find_spare_wal_file(directory):
     """etcd preallocates it, and a controller removes it when it starts."""
     [path] = directory.glob("etcd/member-*/member/wal/*.tmp")
     return path
+
+
+def wait_for_empty_steps(gateway, step_count):
+    last_version = gateway.get_status()["version"] + step_count
+    wait_until(lambda: gateway.get_status()["version"] >= last_version, f"version {last_version}")
+
+
+def test_scores_are_served_while_one_of_two_zones_stays_down(create_scenario, tmp_path):
+    """Without idle runs, the 300 kB end before the 150 empty steps."""
+    scenario = create_scenario(
+        model_text=PAYMENT_MODEL + "fan_out = 10\ndense_neurons = 4\n",
+        partitions=1,
+        replicas=2,
+        gateways=1,
+        checkpoint_interval_ms=500,
+    )
+    cluster = scenario.cluster
+    names = cluster.list_names("controller")
+    directories = [mount_small_disk(scenario, name, 160) for name in names]
+    cluster.start()
+    gateway = cluster.get_gateway()
+    audited = AuditedCluster(cluster, tmp_path)
+    audited.train_batch()
+    cluster.wait_for_checkpoint()
+    audited.update_archive(retain_mb=0)
+    for directory in directories:
+        (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - 300_000))
+    cluster.kill_nodes("server-1")
+    sequence = 1
+    while (
+        response := gateway.send_request("/v1/train", make_batch(sequence, 1000))
+    ).status_code != 429:
+        sequence += response.status_code == 200
+        time.sleep(0.1)
+    assert "training log" in response.text
+    wait_for_empty_steps(gateway, 150)
+    reply = gateway.score_rows(PROBE_ROWS)
+    wait_for_empty_steps(gateway, 40)
+
+    audited.update_archive(retain_mb=0)
+    audited.assert_reproduces(reply)  # Its record is superseded.
+    cluster.start_nodes("server-1")
+    cluster.wait_until_healthy()
+    wait_until(
+        lambda: gateway.send_request("/v1/train", make_batch(sequence, 1000)).status_code == 200,
+        "training resumes",
+    )
+    assert cluster.count_log_lines("No space left on device") == 0
 
 
 def test_controller_rejoins_although_nobody_frees_space(create_scenario):
@@ -92,12 +142,9 @@ def test_lower_retention_limit_frees_a_full_disk(
         assert not retained_path.exists()
 
 
-# After 10 s, no version is recent enough to be an admin action's seen_version.
-@pytest.mark.parametrize(
-    ("restarts_nodes", "stop_duration_ms"), [(False, 3000), (True, 3000), (False, 11_000)]
-)
+@pytest.mark.parametrize(("restarts_nodes", "step_count"), [(False, 30), (True, 30), (False, 110)])
 def test_retained_log_leaves_space_to_lower_its_limit(
-    create_scenario, tmp_path, restarts_nodes, stop_duration_ms
+    create_scenario, tmp_path, restarts_nodes, step_count
 ):
     scenario = create_scenario(
         model_text=PAYMENT_MODEL, partitions=1, replicas=1, gateways=1, checkpoint_interval_ms=500
@@ -117,8 +164,10 @@ def test_retained_log_leaves_space_to_lower_its_limit(
         with path.open("ab") as retained_file:
             retained_file.write(bytes(shutil.disk_usage(directory).free - 2_000_000))
     wait_until(
-        lambda: gateway.get_status()["version_age_ms"] > stop_duration_ms, "the log stops growing"
+        lambda: all(cluster.count_log_lines("is FILLED_BY_RETENTION", name) for name in names),
+        "every controller has measured its disk",
     )
+    wait_for_empty_steps(gateway, step_count)
     response = gateway.send_request("/v1/train", make_batch(1))
     assert response.status_code == 429
     assert "--retain-mb" in response.text

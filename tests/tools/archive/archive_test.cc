@@ -131,6 +131,18 @@ TEST_F(ArchiveTest, AnotherControllerFillsTheHolesOfTheFirst) {
     EXPECT_EQ(ReplayVersion(version), OkStatus());
 }
 
+TEST_F(ArchiveTest, IdleRecordSuppliesTheVersionsThatItSupersedes) {
+  ASSERT_EQ(CopyLog(6), OkStatus());
+  records_[9].set_first_idle_version(7);
+  records_[7] = records_[8] = records_[6];
+  records_[10].set_previous_record_hash(replication::HashRecord(records_[9]));
+  records_[11].set_previous_record_hash(replication::HashRecord(records_[10]));
+  ASSERT_EQ(CopyLog(11), OkStatus());
+  for (uint64_t version = 1; version <= 11; ++version) {
+    EXPECT_EQ(ReplayVersion(version), OkStatus());
+  }
+}
+
 TEST_F(ArchiveTest, AHistoryWithLostCommitsIsRefused) {
   ASSERT_EQ(CopyLog(8), OkStatus());
   EXPECT_THAT(CopyLog(5).ToString(), HasSubstr("lost commits"));
