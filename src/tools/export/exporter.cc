@@ -78,11 +78,11 @@ StatusOr<engine::ExportChunk> ParseChunk(const wire::ExportReply& reply) {
   return engine::ExportChunk{*std::move(neurons), *std::move(source_runs), *std::move(connections)};
 }
 
-// Pages never change, so any controller that has one can send it at a later version.
-Status FetchAppliedBatchTablePages(const std::vector<Endpoint>& endpoints,
-                                   const wire::ExportReply& start,
-                                   wire::AppliedBatchTableSnapshot& table) {
-  BlockingClient client(endpoints);
+// Pages never change, so any controller that has one can send it at a later version. Training
+// expires the oldest pages of row keys, so call this right after the export's start.
+Status FetchAppliedBatchTable(BlockingClient& client, const wire::ExportReply& start,
+                              wire::AppliedBatchTableSnapshot& table) {
+  if (!table.ParseFromString(start.applied_batch_table())) return MakeMalformedReplyError();
   wire::ExportRequest request;
   request.set_action(wire::ExportRequest::READ_LEDGER_PAGE);
   request.set_export_id(start.export_id());
@@ -271,12 +271,15 @@ StatusOr<wire::ExportReply> StartExport(std::vector<Endpoint>& endpoints) {
   }
 }
 
-// Starts an export of a version that no step with corrupt memory has entered.
-StatusOr<wire::ExportReply> StartScrubbedExport(std::vector<Endpoint>& endpoints) {
+// Starts an export of a version that no step with corrupt memory has entered, and fetches its
+// applied batch table into `table`.
+StatusOr<wire::ExportReply> StartScrubbedExport(std::vector<Endpoint>& endpoints,
+                                                wire::AppliedBatchTableSnapshot& table) {
   for (int start_count = 0; start_count < kMaxStartCount; ++start_count) {
     ASSIGN_OR_RETURN(wire::ExportReply start, StartExport(endpoints));
     BlockingClient client(endpoints, {.retry_timeout = 30s});
-    const StatusOr<bool> is_scrubbed = WaitForScrub(client, start);
+    const Status status = FetchAppliedBatchTable(client, start, table);
+    const StatusOr<bool> is_scrubbed = status.ok() ? WaitForScrub(client, start) : status;
     if (is_scrubbed.value_or(false)) return start;
     ReleaseLease(endpoints, start.export_id());
     RETURN_IF_ERROR(is_scrubbed.status());
@@ -292,11 +295,9 @@ StatusOr<wire::ExportReply> StartScrubbedExport(std::vector<Endpoint>& endpoints
 StatusOr<model::ModelFile> WriteExport(std::vector<Endpoint> endpoints,
                                        const std::filesystem::path& directory,
                                        ExportLimits limits) {
-  ASSIGN_OR_RETURN(wire::ExportReply start, StartScrubbedExport(endpoints));
-  absl::Cleanup release_lease = [&] { ReleaseLease(endpoints, start.export_id()); };
   wire::AppliedBatchTableSnapshot table;
-  if (!table.ParseFromString(start.applied_batch_table())) return MakeMalformedReplyError();
-  RETURN_IF_ERROR(FetchAppliedBatchTablePages(endpoints, start, table));
+  ASSIGN_OR_RETURN(wire::ExportReply start, StartScrubbedExport(endpoints, table));
+  absl::Cleanup release_lease = [&] { ReleaseLease(endpoints, start.export_id()); };
   ASSIGN_OR_RETURN(model::ModelFile model,
                    WriteAppliedBatchTable(start, std::move(table), directory));
   model::NetworkWriter writer(directory, std::move(model));
