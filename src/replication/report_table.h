@@ -22,6 +22,10 @@ class ReportTable {
   const LinkGraph& links() const { return links_; }
   // Since the node's last report, or else since this table was created.
   Duration GetSilenceDuration(NodeId node) const;
+  // kDistantPast if the node has never reported to this process.
+  TimePoint GetLastReportTime(NodeId node) const {
+    return entries_[node].timestamp.incarnation() == 0 ? kDistantPast : entries_[node].report_time;
+  }
   bool IsReporting(NodeId node) const;
   // When the server last said that it fetches its partition's files, or kDistantPast. It sends no
   // report until it has them.

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "runtime/idle_records.h"
+
 namespace neurocut::training {
 namespace {
 
@@ -35,12 +37,46 @@ CheckpointPlanner::CheckpointPlanner(runtime::Environment& environment,
       replicas_(replicas),
       interval_(interval),
       writers_(environment.topology().partition_count),
-      contact_times_(environment.GetTime()),
       target_time_(environment.GetTime()) {
   for (uint32_t index = 0; index < environment.topology().partition_count; ++index) {
     remote_replica_search_starts_.push_back(
         environment.topology().GetServer(PartitionId(index), 0));
   }
+}
+
+Duration CheckpointPlanner::GetAbsenceTimeout() const {
+  return std::max(kAbsenceIntervalCount * interval_, environment_.tuning().stability_window);
+}
+
+void CheckpointPlanner::ResumeAbsences(const replication::LogReplica& log,
+                                       const replication::ReportTable& reports) {
+  const TimePoint now = environment_.GetTime();
+  const auto set_contact_times = [&](const std::vector<NodeId>& servers, Duration view_age) {
+    for (const NodeId server : servers) {
+      if (!environment_.topology().IsServer(server) || contact_times_[server]) continue;
+      contact_times_[server] = std::max(now - view_age, reports.GetLastReportTime(server));
+    }
+  };
+  const wire::Record& head = *log.head();
+  const wire::Record* later_record = nullptr;
+  Duration age{};  // A lower bound, since elapsed_ms omits the time between epochs.
+  for (const wire::Record* record = &head; record != nullptr && age <= GetAbsenceTimeout();) {
+    // A view lasts until the next record.
+    if (later_record == nullptr || record->view() != later_record->view()) {
+      set_contact_times(runtime::ServerSet(record->view()).ListServers(), age);
+    }
+    const uint64_t first_version = runtime::GetFirstCoveredVersion(*record);
+    if (first_version <= head.previous_checkpoint().version()) return;
+    age = (head.elapsed_ms() - record->elapsed_ms()) * 1ms;
+    later_record = record;
+    record = log.FindRecord(Version(first_version - 1));
+  }
+  // Any server may be in the views of the records that are older or missing.
+  set_contact_times(environment_.topology().servers(), age);
+}
+
+void CheckpointPlanner::ObserveView(const runtime::ServerSet& view) {
+  for (const NodeId server : view.ListServers()) contact_times_[server] = environment_.GetTime();
 }
 
 bool CheckpointPlanner::HasWorkingDisk(NodeId server, bool accepts_stalled_disk) const {
@@ -123,14 +159,13 @@ bool CheckpointPlanner::IsHeldInEveryGroup(const wire::Checkpoint& checkpoint,
 }
 
 bool CheckpointPlanner::PrecedesUnverifiedSteps(const wire::StateId& state) const {
-  const Duration absence_timeout =
-      std::max(kAbsenceIntervalCount * interval_, environment_.tuning().stability_window);
   for (const NodeId server : environment_.topology().servers()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);
     if (status != nullptr && status->scrub().unverified_steps_id() != 0) return false;
     if (cleared_versions_[server] >= state.version()) continue;
+    const std::optional<TimePoint>& contact_time = contact_times_[server];
     if (!replicas_.view().Contains(server) &&
-        environment_.GetTime() - contact_times_[server] > absence_timeout) {
+        (!contact_time || environment_.GetTime() - *contact_time > GetAbsenceTimeout())) {
       continue;
     }
     if (status == nullptr || status->scrub().scrubbed_state_version() < state.version()) {
@@ -200,8 +235,9 @@ void CheckpointPlanner::Advance(const wire::Record& head) {
       incarnation = status->timestamp().incarnation();
     }
     // A later process has nothing to check, and a restart loop must not prolong the wait.
-    if (is_in_view || (status != nullptr && status->timestamp().incarnation() == incarnation &&
-                       replicas_.links().AreConnected(environment_.self(), server))) {
+    if (contact_times_[server] && status != nullptr &&
+        status->timestamp().incarnation() == incarnation &&
+        replicas_.links().AreConnected(environment_.self(), server)) {
       contact_times_[server] = now;
     }
   }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "replication/log_replica.h"
 #include "training/checkpoint_inventory.h"
 #include "training/replica_tracker.h"
 
@@ -27,6 +28,11 @@ class CheckpointPlanner {
   // Continues the checkpoint of `record`, which an earlier coordinator has started. A new one in
   // each epoch would never complete while the epochs are shorter than a checkpoint.
   void ResumeCheckpoint(const wire::Record& record) { StartCheckpoint(record, /*is_paced=*/true); }
+  // Continues the earlier coordinators' waits for the servers that are out of contact. Requires
+  // that `log` has a head.
+  void ResumeAbsences(const replication::LogReplica& log, const replication::ReportTable& reports);
+  // The servers of `view` may train, so their scrubs are awaited.
+  void ObserveView(const runtime::ServerSet& view);
   // Chooses the writers from the present view and disks. The other methods use this choice.
   void UpdateWriters();
   // `head` is the newest record, and the servers in the view hold its state.
@@ -64,6 +70,7 @@ class CheckpointPlanner {
  private:
   // The members of a group that write its checkpoints, ascending.
   std::vector<NodeId> ChooseWriters(PartitionId partition) const;
+  Duration GetAbsenceTimeout() const;
   bool HasWorkingDisk(NodeId server, bool accepts_stalled_disk = false) const;
   // Unless `counts_busy_writers`, it ignores the servers that are still writing.
   bool IsMissingOnHealthyServer(const wire::StateId& state, bool counts_busy_writers) const;
@@ -91,7 +98,8 @@ class CheckpointPlanner {
   const Duration interval_;
   std::vector<std::vector<NodeId>> writers_;  // By partition.
   // By server, when it was last in the view, or reporting and connected to this coordinator.
-  runtime::NodeTable<TimePoint> contact_times_;
+  // Absent if it has not been in the view since the fallback, and so has no steps to verify.
+  runtime::NodeTable<std::optional<TimePoint>> contact_times_;
   // By server, the process that was last in the view, or else the first that has reported.
   runtime::NodeTable<std::optional<uint64_t>> incarnations_;
   // By server, the highest scrubbed_state_version that any of its processes has reported. It stays

@@ -47,6 +47,7 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
   if (const wire::Record* head = committer_.FindHead()) {
     replicas_.Reset(head->state(), runtime::ServerSet(head->view()));
     sizer_.ResumeFrom(head->step_row_limit());
+    checkpoints_.ResumeAbsences(log, reports_);
     const uint64_t target_version = head->rollback_candidates().checkpoint_target_version();
     if (const wire::Record* target = log.FindCoveringRecord(Version(target_version));
         target != nullptr && target_version > head->checkpoint().version()) {
@@ -149,6 +150,7 @@ void Coordinator::Supervise() {
                tuning.GetStatusInterval(environment_.topology()) / kSupervisionsPerStatusInterval);
   replicas_.ExcludeUnreachableServers();
   if (!attempts_.has_attempt()) replicas_.AdmitServers();
+  checkpoints_.ObserveView(replicas_.view());
   checkpoints_.UpdateWriters();
   const wire::Record* head = committer_.FindHead();
   if (head == nullptr) return std::get<StartupMode>(mode_).CommitFirstRecordIfReady();
@@ -164,6 +166,7 @@ void Coordinator::Supervise() {
 
 void Coordinator::HandleNewHead() {
   const bool has_new_state = committer_.head().state() != replicas_.state();
+  checkpoints_.ObserveView(runtime::ServerSet(committer_.head().view()));
   // The view only shrinks until a step commits, or servers that fail in turn could prevent that.
   if (step_.empty() || has_new_state) replicas_.StartAdmissionDelays();
   attempts_.ObserveCommitEnd();

@@ -1,4 +1,5 @@
 // An export counts only once a scrub has covered the memory that computed its version.
+#include "tests/simulation/node_changes.h"
 #include "tests/simulation/unchecked_run.h"
 
 namespace neurocut::simulation {
@@ -75,6 +76,38 @@ TEST(ExportScrubTest, PausedTrainerIsAwaitedAndADeadOneOnlyForALimitedTime) {
     EXPECT_EQ(WaitForScrub(run, start, 5s), wire::ExportReply::PENDING);
     EXPECT_EQ(WaitForScrub(run, start, 10s),
               is_dead ? wire::ExportReply::SCRUBBED : wire::ExportReply::REPLACED);
+  }
+}
+
+// Each new coordinator is a process that has never heard from the server.
+TEST(ExportScrubTest, ElectionsNeitherRenewNorShortenTheWaitForADeadServer) {
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 1, .checkpoint_interval = 2s});
+  run.cluster.Kill(CommitWrongStep(run), Crash::kProcess, 1h);
+  const TimePoint start_time = run.scheduler.now();
+  const wire::ExportReply start = CallExport(run, {}).value();
+  while (WaitForScrub(run, start, 3s) == wire::ExportReply::PENDING) {
+    ASSERT_LT(run.scheduler.now() - start_time, 30s);
+    run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 500ms);
+  }
+  EXPECT_GE(run.scheduler.now() - start_time, 20s);
+}
+
+TEST(ExportScrubTest, AddedServerThatNeverStartedIsNotAwaited) {
+  UncheckedRun run(1, MakeSmallDenseModel(1),
+                   {.partition_count = 1, .checkpoint_interval = 10s, .max_added_node_count = 1});
+  const NodeId added_server(run.cluster.topology().node_count());
+  run.cluster.set_interceptor(
+      [=](NodeId sender, NodeId, wire::Envelope&) { return sender != added_server; });
+  run.TrainBatches(1);
+  wire::ConfigurationChange change;
+  change.add_added_nodes()->set_name("added-server");
+  change.mutable_added_nodes(0)->set_zone(run.cluster.topology().GetMember(NodeId(0)).zone);
+  ASSERT_TRUE(CallAdmin(run, MakeChangeRequest(change)).ok());
+  ASSERT_TRUE(run.cluster.topology().IsServer(added_server));
+  for (int election_count = 0; election_count < 2; ++election_count) {
+    run.TrainBatches(3);
+    EXPECT_EQ(WaitForScrub(run, CallExport(run, {}).value(), 2s), wire::ExportReply::SCRUBBED);
+    run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 500ms);
   }
 }
 
