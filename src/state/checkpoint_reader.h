@@ -19,9 +19,10 @@ class CheckpointReader {
   PartitionId partition() const {
     return PartitionId(request_.state_transfer_request().partition());
   }
-  // Whether the source has refused a request, or has not answered it in time.
-  bool HasFailed() const { return environment_.GetTime() >= deadline_; }
 
+  // Repeats an overdue request. Returns false if the source has refused one, or if it has stalled
+  // and `sources` has another. `failure_count` is that of the caller's earlier readers.
+  bool Supervise(std::span<const uint32_t> sources, int failure_count);
   // Ignores the replies to other readers.
   void HandleReply(wire::StateTransferReply& reply);
   // Returns the next chunk if it has arrived.
@@ -35,7 +36,11 @@ class CheckpointReader {
   runtime::Environment& environment_;
   NodeId source_;
   wire::Envelope request_;
-  TimePoint deadline_;  // kDistantFuture while no request is outstanding.
+  TimePoint start_time_;
+  TimePoint request_time_;  // When the outstanding request was first sent.
+  TimePoint deadline_;      // kDistantFuture while no request is outstanding.
+  bool has_repeated_request_ = false;
+  bool is_refused_ = false;
   std::optional<wire::StateTransferReply> chunk_;
 };
 

@@ -206,6 +206,8 @@ void CheckpointStore::HandleStateTransferRequest(NodeId reader,
   message.mutable_state_transfer_reply()->set_transfer_id(request.transfer_id());
   const uint64_t file_index = request.cursor() >> kOffsetBits;
   if (file_index >= files.size() || is_replaced) return environment_.Send(reader, message);
+  const std::pair read_id(request.transfer_id(), request.cursor());
+  if (!pending_reads_.insert(read_id).second) return;
   message.mutable_state_transfer_reply()->set_chain_id(chain_id);
   const wire::CheckpointHeader& header = files[file_index]->header;
   const uint64_t offset = request.cursor() - (file_index << kOffsetBits);
@@ -216,7 +218,8 @@ void CheckpointStore::HandleStateTransferRequest(NodeId reader,
         return storage::ReadCheckpointChunk(directory, header, offset, min_bytes);
       },
       [this, reader, message = std::move(message), header, offset, newest = files.back()->header,
-       file_index](StatusOr<storage::CheckpointChunk> chunk) mutable {
+       file_index, read_id](StatusOr<storage::CheckpointChunk> chunk) mutable {
+        pending_reads_.erase(read_id);
         wire::StateTransferReply& reply = *message.mutable_state_transfer_reply();
         if (chunk.ok()) {
           const bool ends_file = chunk->next_offset == 0;

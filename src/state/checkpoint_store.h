@@ -115,6 +115,8 @@ class CheckpointStore {
   std::optional<Version> resume_version_;
   std::map<Key, File> files_;
   std::map<uint64_t, Stream> streams_;  // By stream id.
+  // The transfer ids and cursors of the reads in progress. Readers repeat a slow request.
+  std::set<std::pair<uint64_t, uint64_t>> pending_reads_;
 
   // The rest of this pass. Later files wait for the next one, or a busy writer would never let the
   // scrub return to the old files.

@@ -23,10 +23,13 @@ void RollbackPreparer::HandleDesiredState(const wire::DesiredState& desired_stat
                                .start_time = environment_.GetTime(),
                                .slice = std::make_shared<SharedSlice::element_type>()});
   }
-  if (rollback_->phase == Phase::kChoosingSource ||
-      (rollback_->phase == Phase::kReadingSnapshot && rollback_->reader->HasFailed())) {
-    StartReading(target.snapshot());
+  const std::span sources(target.snapshot().sources().data(), target.snapshot().sources_size());
+  if (rollback_->phase == Phase::kReadingSnapshot &&
+      !rollback_->reader->Supervise(sources, rollback_->failed_reader_count)) {
+    ++rollback_->failed_reader_count;
+    rollback_->phase = Phase::kChoosingSource;
   }
+  if (rollback_->phase == Phase::kChoosingSource) StartReading(target.snapshot());
 }
 
 void RollbackPreparer::HandleStateTransferReply(wire::StateTransferReply& reply) {

@@ -61,6 +61,7 @@ class RollbackPreparer {
     bool has_last_chunk = false;
     std::optional<engine::RollbackDelta> delta;
     model::Digest expected_digest = 0;
+    int failed_reader_count = 0;
     std::vector<CheckpointReader> rejected_readers;
     Status error;  // Of kFailed, or of the last rejected source.
   };

@@ -5,14 +5,18 @@
 namespace neurocut::state {
 
 void SnapshotCopier::HandleDesiredState(const wire::DesiredState& desired_state) {
-  if (reader_ && (reader_->HasFailed() || environment_.GetTime() >= ack_deadline_)) reader_.reset();
   const wire::CheckpointLocation& snapshot = desired_state.storage().missing_snapshot();
+  const std::span sources(snapshot.sources().data(), snapshot.sources_size());
+  if (reader_ &&
+      (!reader_->Supervise(sources, failure_count_) || environment_.GetTime() >= ack_deadline_)) {
+    reader_.reset();
+    ++failure_count_;
+  }
   const PartitionId partition(snapshot.partition());
   if (reader_ || snapshot.sources().empty() || store_.HoldsScrubbed(partition, snapshot.state())) {
     return;
   }
-  reader_.emplace(environment_, partition, snapshot.state(),
-                  std::span(snapshot.sources().data(), snapshot.sources_size()));
+  reader_.emplace(environment_, partition, snapshot.state(), sources);
   stream_id_ = environment_.DrawRandomBits();
   header_.emplace().set_partition(snapshot.partition());
   *header_->mutable_state() = snapshot.state();
@@ -30,6 +34,7 @@ void SnapshotCopier::HandleAck(const wire::CheckpointAck& ack) {
   ack_deadline_ = kDistantFuture;
   if (ack.is_failed()) return reader_.reset();
   if (!has_written_last_chunk_) return WriteNextChunk();
+  failure_count_ = 0;
   environment_.Log(runtime::Severity::kInfo,
                    fmt::format("replaced a lost copy of a snapshot from {}",
                                environment_.topology().GetName(reader_->source())));

@@ -26,6 +26,7 @@ class SnapshotCopier {
   runtime::Environment& environment_;
   CheckpointStore& store_;
   std::optional<CheckpointReader> reader_;  // Set during a copy, to which the rest belongs.
+  int failure_count_ = 0;                   // Of the readers since the last complete copy.
   uint64_t stream_id_ = 0;
   std::optional<wire::CheckpointHeader> header_;  // Until the first chunk is written.
   bool has_written_last_chunk_ = false;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/server_set.h"
+#include "state/stall_timeout.h"
 
 namespace neurocut::state {
 namespace {
@@ -51,6 +52,15 @@ bool StateFetcher::HasAllChunks() const {
          std::ranges::none_of(readers_, [](const Reader& reader) { return !!reader.range; });
 }
 
+bool StateFetcher::IsStalled(int failure_count) const {
+  return std::ranges::any_of(readers_, [&](const Reader& reader) {
+    return reader.deadline != kDistantFuture &&
+           environment_.GetTime() - reader.request_time >=
+               GetStallTimeout(environment_.tuning(), reader.request_time - start_time_,
+                               failure_count);
+  });
+}
+
 std::string StateFetcher::DescribeSources() const {
   return runtime::DescribeNodes(environment_.topology(), used_sources_);
 }
@@ -65,6 +75,10 @@ void StateFetcher::HandleReply(wire::StateTransferReply& reply) {
     used_sources_.push_back(reader->source);
   }
   reader->deadline = kDistantFuture;
+  // A second reply must not count as that to the next request.
+  if (std::exchange(reader->has_repeated_request, false)) {
+    reader->transfer_id = environment_.DrawRandomBits();
+  }
   reader->range->begin = reply.next_cursor();
   if (reply.is_last() || reply.next_cursor() >= reader->range->end) reader->range.reset();
   chunk_bytes_ += chunks_.emplace_back(std::move(*reply.mutable_chunk())).size();
@@ -112,9 +126,11 @@ wire::Envelope StateFetcher::MakeRequest(const Reader& reader, Range range) cons
 TimePoint StateFetcher::Advance() {
   const TimePoint now = environment_.GetTime();
   for (const NodeId source : options_.sources) {
-    if (std::ranges::any_of(readers_, [&](const Reader& reader) {
-          return reader.source == source && reader.deadline <= now;
-        })) {
+    if (std::ranges::any_of(readers_,
+                            [&](const Reader& reader) {
+                              return reader.source == source && reader.deadline <= now;
+                            }) &&
+        std::ranges::count(readers_, source, &Reader::source) != std::ssize(readers_)) {
       RemoveSource(source);
     }
   }
@@ -124,7 +140,11 @@ TimePoint StateFetcher::Advance() {
       reader.range = unassigned_ranges_.front();
       unassigned_ranges_.pop_front();
     }
-    if (reader.range && reader.deadline == kDistantFuture && chunk_bytes_ < kWindowBytes) {
+    const bool is_overdue = reader.deadline <= now;
+    if (is_overdue ||
+        (reader.range && reader.deadline == kDistantFuture && chunk_bytes_ < kWindowBytes)) {
+      reader.has_repeated_request = is_overdue;
+      if (!is_overdue) reader.request_time = now;
       environment_.Send(reader.source, MakeRequest(reader, *reader.range));
       reader.deadline = now + environment_.tuning().storage.transfer_reply_timeout;
     }

@@ -36,18 +36,12 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
   const bool was_restoring = desired_state_ && desired_state_->sync().is_restoring();
   if (desired_state.sync().is_restoring() &&
       (!was_restoring || desired_state_->state() != desired_state.state())) {
-    transfer_.reset();
+    // A new coordinator starts its predecessor's restore again.
+    if (transfer_ && !transfer_->IsReading(desired_state.state())) transfer_.reset();
     probe_.reset();
     retry_time_ = kDistantPast;
   }
-  // A source that the coordinator has replaced may be unreachable, so its timeout is not awaited.
-  const wire::SyncPlan& plan = desired_state.sync();
-  if (transfer_ && (plan.is_restoring() || !transfer_->is_local()) &&
-      plan.sources_size() + plan.checkpoint_replicas_size() != 0) {
-    const auto& sources =
-        transfer_->reads_checkpoint() ? plan.checkpoint_replicas() : plan.sources();
-    transfer_->RetainSources({sources.data(), static_cast<size_t>(sources.size())});
-  }
+  if (transfer_) ReviewTransfer(desired_state.sync());
   desired_state_ = desired_state;
   fetcher_.HandlePlan(desired_state.sync());
   if (!IsInView() || desired_state.sync().is_restoring()) committed_version_ = Version();
@@ -55,6 +49,27 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
     ObserveCommittedVersion(Version(desired_state.state().version()));
   }
   if (replica_.FindCommitted(desired_state.state())) has_been_current_ = true;
+}
+
+void Synchronizer::ReviewTransfer(const wire::SyncPlan& plan) {
+  const auto& sources = plan.sources();
+  const auto& checkpoint_replicas = plan.checkpoint_replicas();
+  bool is_source_offered = true;
+  if (transfer_->reads_checkpoint() && (plan.is_restoring() || transfer_->is_local())) {
+    // The coordinator omits a stalled disk, which may be only slow.
+    const int count = std::ranges::count(checkpoint_replicas, transfer_->first_source().value());
+    if (sources.empty() && checkpoint_replicas.size() == count) return;
+    is_source_offered = count != 0 || !plan.is_restoring();
+  } else if (sources.size() + checkpoint_replicas.size() != 0) {
+    // A source that the coordinator has replaced may be unreachable, so its timeout is not awaited.
+    if (transfer_->reads_checkpoint()) return FailTransfer();
+    transfer_->RetainSources({sources.data(), static_cast<size_t>(sources.size())});
+  } else {
+    return;
+  }
+  if (!transfer_->IsStalled(stalled_transfer_count_ + (is_source_offered ? 1 : 0))) return;
+  ++stalled_transfer_count_;
+  FailTransfer();
 }
 
 void Synchronizer::ObserveCommittedVersion(Version version) {
@@ -382,6 +397,7 @@ void Synchronizer::VerifyTransfer() {
                          fmt::format("copied version {} from {}", state.id.version(),
                                      transfer->DescribeSources()));
         has_rejected_copy_ = false;
+        stalled_transfer_count_ = 0;
         replica_.Open(std::move(restored.partition),
                       {.id = state.id,
                        .digest = state.digest,

@@ -60,6 +60,8 @@ class Synchronizer {
   };
 
   void ReleaseReplica();
+  // Ends transfer_ if it is no longer needed, or if `plan` offers a better source.
+  void ReviewTransfer(const wire::SyncPlan& plan);
   // LoadInitialNetwork, without discarding the leases of exports.
   void StartLoading();
   // Returns false if it must be called again at once, to continue the check of the replica.
@@ -109,6 +111,7 @@ class Synchronizer {
   std::unique_ptr<StateFetcher> completed_transfer_;  // While a job computes its copy's digest.
   TimePoint renewal_time_;
   bool has_rejected_copy_ = false;  // Since the last correct one.
+  int stalled_transfer_count_ = 0;  // Likewise.
   // Outside a restore each process tries that once, because its disk may hang.
   bool has_tried_local_checkpoint_ = false;
   // Until the first transfer or reload. After a memory error, the own files may be its cause.

@@ -9,7 +9,9 @@
 #include <utility>
 
 #include "runtime/record_parameters.h"
+#include "state/stall_timeout.h"
 #include "training/admin_state.h"
+#include "training/checkpoint_inventory.h"
 #include "training/partial_replay.h"
 
 namespace neurocut::training {
@@ -71,12 +73,23 @@ bool Recovery::Supervise(const wire::Record& head) {
     wire::Checkpoint checkpoint;
     checkpoint.set_version(position_->version());
     *checkpoint.mutable_state() = position_->state();
-    if (IsAvailable(checkpoint, uncovered)) return false;
+    UpdateWorkingDiskTimes();
+    // The progress is the part of the restore that precedes the stall.
+    const Duration stall_timeout = state::GetStallTimeout(
+        environment_.tuning(), (environment_.GetTime() - restore_start_time_) / 2,
+        stalled_restore_count_);
+    detail_.clear();
+    if (IsAvailable(checkpoint, uncovered, stall_timeout)) return false;
   } else if (!is_rolling_back_ && !IsStateLost(uncovered)) {
     return false;
   }
-  if (!is_rolling_back_) return StartRestore(head);
-  CancelRollback(head);
+  const bool was_restoring = is_restoring_;
+  if (is_rolling_back_) {
+    CancelRollback(head);
+  } else if (!StartRestore(head)) {
+    return false;
+  }
+  if (was_restoring) ++stalled_restore_count_;
   return true;
 }
 
@@ -159,14 +172,41 @@ bool Recovery::IsStateLost(const std::vector<PartitionId>& partitions) {
   return is_lost;
 }
 
+void Recovery::UpdateWorkingDiskTimes() {
+  for (const NodeId server : environment_.topology().servers()) {
+    const wire::ServerStatus* status = replicas_.FindStatus(server);
+    if (status != nullptr && !status->failures().is_disk_stalled()) {
+      working_disk_times_[server] = environment_.GetTime();
+    }
+  }
+}
+
 bool Recovery::IsAvailable(const wire::Checkpoint& checkpoint,
-                           const std::vector<PartitionId>& partitions) {
+                           const std::vector<PartitionId>& partitions,
+                           Duration max_stall_duration) {
   if (runtime::IsInitialState(checkpoint.state())) return true;
-  const auto replicas = connectivity_.reports().ListCheckpointReplicas(checkpoint.state());
+  const runtime::Topology& topology = environment_.topology();
+  auto replicas = connectivity_.reports().ListCheckpointReplicas(checkpoint.state());
+  const auto holders =
+      CheckpointInventory(topology, replicas_).ListHolders({checkpoint.state()}).front();
   for (const PartitionId partition : partitions) {
-    if (!ListConnectedMembers(partition, replicas[partition.value()]).empty()) continue;
-    detail_ = fmt::format("no running server has a checkpoint of partition {} at version {}",
-                          partition.value(), checkpoint.version());
+    std::vector<NodeId>& sources = replicas[partition.value()];
+    std::vector<NodeId> stalled_holders;
+    for (const NodeId holder : holders[partition.value()]) {
+      if (!replicas_.FindStatus(holder)->failures().is_disk_stalled()) continue;
+      const bool is_slow =
+          working_disk_times_[holder] > environment_.GetTime() - max_stall_duration;
+      (is_slow ? sources : stalled_holders).push_back(holder);
+    }
+    if (!ListConnectedMembers(partition, sources).empty()) continue;
+    detail_ = stalled_holders.empty()
+                  ? fmt::format("no running server has a checkpoint of partition {} at version {}",
+                                partition.value(), checkpoint.version())
+                  : fmt::format(
+                        "the checkpoint of partition {} at version {} is on the stalled "
+                        "disk of {}",
+                        partition.value(), checkpoint.version(),
+                        runtime::DescribeNodes(topology, stalled_holders));
     return false;
   }
   return true;
@@ -179,28 +219,37 @@ bool Recovery::StartRestore(const wire::Record& head) {
   std::array checkpoints = {head.checkpoint(), head.previous_checkpoint()};
   // Only the fallback is known to precede the steps that corrupt memory has affected.
   if (!unverified_steps_ids_.empty()) std::ranges::reverse(checkpoints);
-  for (const wire::Checkpoint& checkpoint : checkpoints) {
-    const wire::Record* record = log_.FindCoveringRecord(Version(checkpoint.version()));
-    if (record == nullptr) {
-      detail_ = fmt::format("the log lacks the record of version {}", checkpoint.version());
-      continue;
+  UpdateWorkingDiskTimes();
+  // Slow disks stall in turn, so those of all partitions may never work at the same time.
+  for (const bool accepts_slow_disks : {false, true}) {
+    if (accepts_slow_disks && is_restoring_) break;
+    const Duration max_stall_duration =
+        accepts_slow_disks ? environment_.tuning().storage.disk_timeout : Duration();
+    for (const wire::Checkpoint& checkpoint : checkpoints) {
+      if (log_.FindCoveringRecord(Version(checkpoint.version())) == nullptr) {
+        detail_ = fmt::format("the log lacks the record of version {}", checkpoint.version());
+      } else if (IsAvailable(checkpoint, partitions, max_stall_duration)) {
+        StartRestoreFrom(checkpoint, head);
+        return true;
+      }
     }
-    if (!IsAvailable(checkpoint, partitions)) continue;
-    environment_.Log(runtime::Severity::kWarning,
-                     fmt::format("recovering version {} from the checkpoint at version {}",
-                                 head.version(), checkpoint.version()));
-    if (checkpoint.state() != checkpoint_.state() || diverged_version_ <= checkpoint.version()) {
-      diverged_version_.reset();
-    }
-    checkpoint_ = checkpoint;
-    replayed_steps_ids_ = unverified_steps_ids_;
-    wire::Record position = *record;
-    position.set_version(checkpoint.version());
-    *position.mutable_state() = checkpoint.state();
-    ResetPosition(std::move(position), {});
-    return true;
   }
   return false;
+}
+
+void Recovery::StartRestoreFrom(const wire::Checkpoint& checkpoint, const wire::Record& head) {
+  environment_.Log(runtime::Severity::kWarning,
+                   fmt::format("recovering version {} from the checkpoint at version {}",
+                               head.version(), checkpoint.version()));
+  if (checkpoint.state() != checkpoint_.state() || diverged_version_ <= checkpoint.version()) {
+    diverged_version_.reset();
+  }
+  checkpoint_ = checkpoint;
+  replayed_steps_ids_ = unverified_steps_ids_;
+  wire::Record position = *log_.FindCoveringRecord(Version(checkpoint.version()));
+  position.set_version(checkpoint.version());
+  *position.mutable_state() = checkpoint.state();
+  ResetPosition(std::move(position), {});
 }
 
 void Recovery::ResetPosition(wire::Record position, const runtime::ServerSet& view) {
@@ -214,6 +263,7 @@ void Recovery::ResetPosition(wire::Record position, const runtime::ServerSet& vi
   detail_.clear();
   replicas_.Reset(position_->state(), view);
   is_restoring_ = !replicas_.is_every_partition_covered();
+  restore_start_time_ = environment_.GetTime();
 }
 
 void Recovery::StartRollback(const wire::Record& snapshot, const runtime::ServerSet& servers) {
@@ -251,6 +301,7 @@ void Recovery::FinishRestoreIfReady(const wire::Record& head) {
     }
   }
   is_restoring_ = false;
+  stalled_restore_count_ = 0;
   covered_time_.reset();
   if (position_->state() == head.state()) position_.reset();
 }

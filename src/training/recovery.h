@@ -98,7 +98,11 @@ class Recovery {
   // The servers of `partition` that may join the view, and are connected to one of `sources`.
   std::vector<NodeId> ListConnectedMembers(PartitionId partition,
                                            std::span<const NodeId> sources) const;
-  bool IsAvailable(const wire::Checkpoint& checkpoint, const std::vector<PartitionId>& partitions);
+  void UpdateWorkingDiskTimes();
+  // A stalled disk counts if it was seen to work within `max_stall_duration`.
+  bool IsAvailable(const wire::Checkpoint& checkpoint, const std::vector<PartitionId>& partitions,
+                   Duration max_stall_duration);
+  void StartRestoreFrom(const wire::Checkpoint& checkpoint, const wire::Record& head);
   bool StartRestore(const wire::Record& head);
   void FinishRestoreIfReady(const wire::Record& head);
   bool HasReplayedLog(const wire::Record& head) const;
@@ -135,6 +139,10 @@ class Recovery {
   std::map<NodeId, uint64_t> verified_steps_ids_;
   bool is_rolling_back_ = false;
   bool is_restoring_ = false;
+  TimePoint restore_start_time_;
+  int stalled_restore_count_ = 0;  // Since a restore last finished.
+  // By server, when its disk was last not stalled. Only updated while a checkpoint is needed.
+  runtime::NodeTable<TimePoint> working_disk_times_{kDistantPast};
   std::optional<TimePoint> covered_time_;  // Since when the restore has had enough servers.
   std::optional<ReplayStep> next_step_;
   std::string detail_;

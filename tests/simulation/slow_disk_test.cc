@@ -115,6 +115,49 @@ TEST(SlowDiskTest, CheckpointsThatOutlastEachCoordinatorComplete) {
               [](uint64_t) { return MakeDenseModel(2, 500); });
 }
 
+// (partition_count, replica_count). A read takes up to 8 s, and 4 s on average.
+using SlowReadTest = testing::TestWithParam<std::pair<uint32_t, uint32_t>>;
+INSTANTIATE_TEST_SUITE_P(Layouts, SlowReadTest,
+                         testing::Values(std::pair(1, 1), std::pair(1, 3), std::pair(8, 1)));
+
+TEST_P(SlowReadTest, RecoveryFinishes) {
+  const auto run_scenario = [&](Simulation& run) {
+    ASSERT_TRUE(run.scheduler.RunUntil(
+        [&] { return GetHead(run).previous_checkpoint().version() > 100; }, 60s));
+    const LogRecorder log(run.cluster);
+    const std::vector<NodeId> servers = run.cluster.topology().servers();
+    for (const NodeId server : servers) {
+      run.cluster.Kill(server, Crash::kPower, 1s);
+      run.cluster.GetMachine(server).disk_slowdown = 2000;
+    }
+    EXPECT_TRUE(
+        run.scheduler.RunUntil([&] { return log.CountLines("recovered version") != 0; }, 180s));
+    EXPECT_LE(log.CountLines(kRecoveryMessage), 2);
+    for (const NodeId server : servers) run.cluster.GetMachine(server).disk_slowdown = 1;
+  };
+  RunScenario({.partition_count = GetParam().first,
+               .replica_count = GetParam().second,
+               .checkpoint_interval = 1s},
+              run_scenario, 1);
+}
+
+TEST(SlowDiskTest, RollbackFinishesIfEveryReadIsSlow) {
+  const auto run_scenario = [&](Simulation& run) {
+    AdminClient admin(run);
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      Machine& machine = run.cluster.GetMachine(receiver);
+      if (message.has_state_transfer_request() && machine.read_resume_time < run.scheduler.now()) {
+        machine.read_resume_time = run.scheduler.now() + 4s;
+      }
+      return true;
+    });
+    admin.Commit(MakeRollback(snapshot.version()));
+    run.cluster.set_interceptor(nullptr);
+  };
+  RunScenario({.partition_count = 1, .replica_count = 2}, run_scenario, 1);
+}
+
 // Training then waits for the checkpoints, since the log could otherwise never be trimmed.
 TEST(SlowDiskTest, CheckpointsCompleteIfEveryDiskIsSlow) {
   const auto run_scenario = [&](Simulation& run) {
