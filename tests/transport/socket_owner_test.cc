@@ -29,13 +29,21 @@ class SocketOwnerTest : public testing::TestWithParam<std::tuple<SocketTable, Ho
     const asio::ip::address dialled_host = asio::ip::make_address(hosts.dialled);
     try {
       acceptor_ = tcp::acceptor(io_context_, {asio::ip::make_address(hosts.listener), 0});
-      client_.open(tcp::endpoint(dialled_host, 0).protocol());
+      port_reservation_ = BindSocket({tcp::endpoint(dialled_host, 0).protocol(), 0});
     } catch (const boost::system::system_error& error) {
       if (dialled_host.is_v4()) throw;
       GTEST_SKIP() << "needs IPv6: " << error.what();
     }
+    client_ = BindSocket(port_reservation_.local_endpoint());
     ASSERT_EQ(fchown(client_.native_handle(), kOtherUser, kOtherUser), 0);
     client_.connect({dialled_host, acceptor_.local_endpoint().port()});
+  }
+
+  tcp::socket BindSocket(const tcp::endpoint& endpoint) {
+    tcp::socket socket(io_context_, endpoint.protocol());
+    socket.set_option(tcp::socket::reuse_address(true));
+    socket.bind(endpoint);
+    return socket;
   }
 
   static StatusOr<uid_t> FindUser(tcp::socket& socket) {
@@ -44,6 +52,8 @@ class SocketOwnerTest : public testing::TestWithParam<std::tuple<SocketTable, Ho
 
   asio::io_context io_context_;
   tcp::acceptor acceptor_{io_context_};
+  // Keeps other processes' connections off the client's port, so that a test can bind it again.
+  tcp::socket port_reservation_{io_context_};
   tcp::socket client_{io_context_};
 };
 
@@ -63,12 +73,11 @@ TEST_P(SocketOwnerTest, ClosedSocketDoesNotCountAsRoot) {
 
 TEST_P(SocketOwnerTest, LaterConnectionFromThePortOfAResetOneDoesNotCount) {
   tcp::socket server = acceptor_.accept();
-  const tcp::endpoint source = client_.local_endpoint();
   const tcp::endpoint destination = client_.remote_endpoint();
   client_.set_option(tcp::socket::linger(true, 0));
   client_.close();
   server.wait(tcp::socket::wait_read);
-  tcp::socket later_client(io_context_, source);
+  tcp::socket later_client = BindSocket(port_reservation_.local_endpoint());
   later_client.connect(destination);
   EXPECT_TRUE(absl::IsUnavailable(FindUser(server).status()));
 }
