@@ -33,3 +33,25 @@ Mutual TLS on links would encrypt every pass. The same lookup costs one query fo
 
 etcd cannot make that lookup. Unix sockets for it would change its peer URLs, which are stored in its log, and limit the data directory's path to about 90 bytes. So it gets mutual TLS, from an
 authority whose key is never stored. `up` writes the keys while all nodes are stopped, and an earlier release ignores them, so there is no mixed state and the way back is open.
+
+## Cost
+
+All on three cores of a machine at a load near 45. Single calls, three rounds:
+
+| Call | Time | Made |
+|---|---|---|
+| The lookup by `sock_diag` | 4.0 to 4.3 us | Once for a connection that trains or administers, and once at each end of a link |
+| The lookup in `/proc`, with 2,200 sockets | 1.4 to 1.5 ms | Instead, on a kernel without `sock_diag` |
+| Hashing a token and comparing it with four | 0.31 to 0.37 us | For each request with credentials |
+
+A cluster of one server, with ac0de591 and this change in turn, four times each. One Python connection sent 60 batches and 5,000 scores, one at a time, and all scores were equal. Each figure is a run's median, or its mean for the CPU time.
+
+| | Before | After |
+|---|---|---|
+| Score without credentials, us | 157, 151, 142, 194 | 229, 145, 142, 177 |
+| The gateway's CPU time for it, us | 70, 69, 58, 92 | 103, 61, 61, 87 |
+| Score with credentials, us | 454, 303, 349, 440 | 429, 377, 207, 536 |
+| Batch without credentials, whose commit now has TLS, ms | 7.1, 9.3, 6.1, 8.6 | 7.2, 6.5, 6.4, 8.6 |
+| `up` without credentials, s | 0.73, 0.71, 0.58, 0.78 | 0.69, 0.74, 0.59, 0.75 |
+
+The noise of that machine exceeds every difference.

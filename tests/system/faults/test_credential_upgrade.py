@@ -75,6 +75,23 @@ def test_deployment_is_closed_node_by_node(tmp_path, manage_cluster, payment_mod
     assert cluster.get_gateway().train_batch(make_batch(0))["duplicate"]
 
 
+def test_missing_certificate_delays_the_closing_but_not_a_rotation(
+    tmp_path, manage_cluster, payment_model
+):
+    """etcd-ca.crt without that certificate would shut its controller out."""
+    cluster = manage_cluster(MixedMachineCluster(tmp_path / "cluster"))
+    cluster.configure(payment_model, RELEASED_BINARY, partitions=1, replicas=2)
+    directory = cluster.output_directory
+    [certificate] = directory.glob("hosts/*/credentials/controller-1.crt")
+    saved_certificate = certificate.rename(tmp_path / "saved.crt")
+    assert "controller-1.crt" in run_neurocut("credentials", directory).stderr
+    assert not list(directory.rglob("etcd-ca.crt"))
+    assert {path.read_text()[:7] for path in directory.glob("hosts/*/*/*.token")} == {"sha256:"}
+    saved_certificate.rename(certificate)
+    assert run_neurocut("credentials", directory).stderr == ""
+    assert len(list(directory.glob("hosts/*/credentials/etcd-ca.crt"))) == 3
+
+
 @pytest.mark.parametrize("is_secure", [False, True])
 def test_up_closes_etcd_at_its_first_start(tmp_path, manage_cluster, payment_model, is_secure):
     cluster = manage_cluster(Cluster(tmp_path / "data", RELEASED_BINARY))
