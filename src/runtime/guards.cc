@@ -36,6 +36,16 @@ bool HasLimits(const model::GuardSettings& settings) {
          settings.feed_limit != model::FeedLimit();
 }
 
+// Release 622ba7d2 stored neither flag.
+bool SetsRunLimits(const wire::Guards& guards) {
+  return guards.sets_run_limits() || guards.max_negative_run() != 0 ||
+         guards.max_positive_run() != 0;
+}
+
+bool SetsFeedLimit(const wire::Guards& guards) {
+  return guards.sets_feed_limit() || guards.feed_burst_rows() != 0;
+}
+
 model::LabelRunLimits GetConfiguredRunLimits(const model::GuardSettings& settings,
                                              const wire::Record& record) {
   if (!record.has_guards()) return settings.run_limits;
@@ -159,7 +169,7 @@ void CopyGuardState(const wire::Record& source, wire::Record& target) {
 model::LabelRunLimits GetRunLimits(const model::ModelSettings& settings,
                                    const wire::Record& record) {
   const std::optional<double> row_ratio = FindLearnedRowRatio(settings, record);
-  if (!row_ratio || HasLimits(settings.guards) || record.has_guards()) {
+  if (!row_ratio || HasLimits(settings.guards) || SetsRunLimits(record.guards())) {
     return GetConfiguredRunLimits(settings.guards, record);
   }
   // An attack raises the base rate, but the runs before it still show the usual rate.
@@ -178,7 +188,7 @@ model::FeedLimit GetFeedLimit(const model::ModelSettings& settings, const wire::
   }
   limit.interval_rows = std::min(static_cast<uint64_t>(model::kRowsPerFeedInterval * *row_ratio),
                                  model::kMaxFeedLimitRows);
-  if (!HasLimits(settings.guards) && !record.guards().has_feed_burst_rows()) {
+  if (!HasLimits(settings.guards) && !SetsFeedLimit(record.guards())) {
     limit.burst_rows = model::kMinFeedBurstRows;
   }
   return limit;
@@ -247,12 +257,14 @@ wire::GuardReport MakeGuardReport(const model::ModelSettings& model_settings,
 model::GuardSettings ExportGuardSettings(const model::ModelSettings& model_settings,
                                          const wire::Record& record) {
   const model::GuardSettings& settings = model_settings.guards;
-  // A model with any stated limit derives none, so it must state a derived feed limit too.
-  model::GuardSettings exported{.run_limits = GetConfiguredRunLimits(settings, record),
-                                .feed_limit = record.has_guards()
-                                                  ? GetFeedLimit(model_settings, record)
-                                                  : settings.feed_limit,
-                                .required_fields = settings.required_fields};
+  // A model with any stated limit derives none, so it must state the derived ones too.
+  const bool states_limits =
+      record.has_guards() &&
+      (HasLimits(settings) || SetsRunLimits(record.guards()) || SetsFeedLimit(record.guards()));
+  model::GuardSettings exported{
+      .run_limits = states_limits ? GetRunLimits(model_settings, record) : settings.run_limits,
+      .feed_limit = states_limits ? GetFeedLimit(model_settings, record) : settings.feed_limit,
+      .required_fields = settings.required_fields};
   for (uint32_t index = 0; const std::string& name : settings.required_fields) {
     if (IsFieldSuspended(settings, record, index++)) exported.suspended_fields.push_back(name);
   }
@@ -273,9 +285,11 @@ StatusOr<wire::Guards> ChangeGuards(const model::ModelSettings& model_settings,
   const model::GuardSettings& settings = model_settings.guards;
   const std::vector<std::string>& names = settings.required_fields;
   const bool changes_fields = request.kind() != wire::AdminRequest::SET_RUN_LIMITS;
-  model::LabelRunLimits limits = GetRunLimits(model_settings, record);
-  // A derived feed limit stays derived unless the request changes it. Cluster version 4 would lower
-  // weights by a stored one.
+  // A derived limit stays derived unless the request changes it. Cluster version 4 would lower
+  // weights by a stored feed limit.
+  const bool changes_run_limits = request.has_max_negative_run() || request.has_max_positive_run();
+  model::LabelRunLimits limits = changes_run_limits ? GetRunLimits(model_settings, record)
+                                                    : GetConfiguredRunLimits(settings, record);
   const bool changes_feed_limit = request.has_feed_burst_rows() || request.has_feed_interval_rows();
   model::FeedLimit feed_limit = changes_feed_limit ? GetFeedLimit(model_settings, record)
                                                    : GetConfiguredFeedLimit(settings, record);
@@ -290,6 +304,8 @@ StatusOr<wire::Guards> ChangeGuards(const model::ModelSettings& model_settings,
   wire::Guards guards;
   guards.set_max_negative_run(limits[0]);
   guards.set_max_positive_run(limits[1]);
+  guards.set_sets_run_limits(changes_run_limits || record.guards().sets_run_limits());
+  guards.set_sets_feed_limit(changes_feed_limit || record.guards().sets_feed_limit());
   if (changes_feed_limit || record.guards().has_feed_interval_rows()) {
     guards.set_feed_burst_rows(feed_limit.burst_rows);
     guards.set_feed_interval_rows(feed_limit.interval_rows);

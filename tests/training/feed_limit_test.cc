@@ -250,6 +250,34 @@ TEST(DerivedLimitsTest, ModelWithoutLimitsGetsThemOncePositiveRowsAreKnownToBeRa
   EXPECT_EQ(runtime::GetFeedLimit(settings, record).burst_rows, 0);
 }
 
+TEST(DerivedLimitsTest, OnlyAnActionThatNamesALimitReplacesIt) {
+  model::ModelSettings settings{.has_base_rate_bias = true};
+  settings.guards.required_fields = {"amount"};
+  wire::AdminRequest request;
+  request.set_kind(wire::AdminRequest::SUSPEND_REQUIRED_FIELDS);
+  wire::Guards released_guards;  // After that request in release 622ba7d2.
+  released_guards.set_feed_burst_rows(0);
+  released_guards.set_feed_interval_rows(1);
+  for (const wire::Guards& guards :
+       {runtime::ChangeGuards(settings, {}, request).value(), released_guards}) {
+    wire::Record record = MakeTrainedRecord(0.01, 1e6);
+    *record.mutable_guards() = guards;
+    EXPECT_EQ(runtime::GetRunLimits(settings, record)[1], 150);
+    EXPECT_EQ(runtime::GetFeedLimit(settings, record).burst_rows, 20);
+    EXPECT_EQ(runtime::ExportGuardSettings(settings, record).feed_limit, model::FeedLimit());
+
+    wire::AdminRequest lift;
+    lift.set_kind(wire::AdminRequest::SET_RUN_LIMITS);
+    lift.set_max_negative_run(0);
+    lift.set_max_positive_run(0);
+    for (const wire::AdminRequest& action : {lift, request}) {
+      *record.mutable_guards() = runtime::ChangeGuards(settings, record, action).value();
+      EXPECT_EQ(runtime::GetRunLimits(settings, record), model::LabelRunLimits{});
+      EXPECT_EQ(runtime::GetFeedLimit(settings, record).burst_rows, 20);
+    }
+  }
+}
+
 TEST(DerivedLimitsTest, HistoryWithoutABalanceMayHaveHadRunsUpToTheLimit) {
   model::ModelSettings settings;
   settings.guards = {.run_limits = kRunLimits, .feed_limit = kLimit};

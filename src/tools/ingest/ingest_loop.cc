@@ -20,9 +20,6 @@ constexpr Duration kSettingsInterval = 1s;
 constexpr Duration kMaxLabelQueryWait = 50ms;
 // Slow gateways then still leave time for the group and the other partitions.
 constexpr Duration kMaxPlanningTime = 5s;
-// Each turn may add a batch, and a turn for each row halves the throughput with 100 partitions.
-// With fewer, one turn of frauds would exceed the share that DeclareConcentratedBatches accepts.
-constexpr uint64_t kTurnsPerStep = 4;
 
 }  // namespace
 
@@ -150,34 +147,30 @@ Status IngestLoop::UpdateFeeds(TimePoint now) {
 }
 
 Status IngestLoop::BuildStep(TimePoint now) {
-  // Within one event time, the partitions take turns in proportion to their lags. Otherwise a busy
-  // topic would be learned grouped by its key, and so perhaps by label.
   using Candidate = std::tuple<int64_t, double, int32_t, PartitionFeed*>;
   std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
   bool is_awaiting_fetch = false;
   const auto add_candidate = [&](PartitionFeed& feed) -> Status {
     ASSIGN_OR_RETURN(const std::optional<int64_t> time, feed.PeekRowTime());
     const int32_t index = feed.partition().index;
-    if (time) {
-      candidates.emplace(*time, *time == merge_time_ ? merge_progress_[index] : 0, index, &feed);
-    }
+    if (time) candidates.emplace(*time, turns_.GetProgress(index, *time), index, &feed);
     is_awaiting_fetch |= !time && feed.IsAwaitingFetch(now);
     return OkStatus();
   };
-  for (auto& [index, feed] : feeds_) RETURN_IF_ERROR(add_candidate(feed));
+  const auto add_all_candidates = [&]() -> Status {
+    candidates = {};
+    for (auto& [index, feed] : feeds_) RETURN_IF_ERROR(add_candidate(feed));
+    return OkStatus();
+  };
+  RETURN_IF_ERROR(add_all_candidates());
   const uint64_t step_rows = ChooseStepRows();
-  const uint64_t turn_rows = (step_rows + kTurnsPerStep - 1) / kTurnsPerStep;
   for (uint64_t row_count = 0; row_count < step_rows && !candidates.empty(); ++row_count) {
     if (is_awaiting_fetch) break;
     const auto [time, progress, index, feed] = candidates.top();
     candidates.pop();
-    if (std::exchange(merge_time_, time) != time) merge_progress_.clear();
-    if ((row_count + 1) % turn_rows == 0 || row_count + 1 == step_rows) {
-      const int64_t lag = std::max<int64_t>(feed->GetEndOffset() - feed->applied_end_offset(), 1);
-      merge_progress_[index] = progress + static_cast<double>(turn_rows) / static_cast<double>(lag);
-    }
+    const bool has_new_order = turns_.AddRow(feeds_, index, time, row_count, step_rows);
     RETURN_IF_ERROR(feed->TakeRow());
-    RETURN_IF_ERROR(add_candidate(*feed));
+    RETURN_IF_ERROR(has_new_order ? add_all_candidates() : add_candidate(*feed));
   }
   for (auto& [index, feed] : feeds_) feed.FinishBatch();
   return OkStatus();
@@ -189,7 +182,7 @@ uint64_t IngestLoop::ChooseStepRows() const {
   uint64_t lag = 0;
   for (const auto& [index, feed] : feeds_) {
     applied_count += feed.CountAppliedOffsets();
-    lag += feed.GetEndOffset() - feed.applied_end_offset();
+    lag += feed.CountLag();
   }
   const IngestCounts& counts = parts_.context.counts;
   const uint64_t earlier_count =
@@ -207,7 +200,9 @@ Status IngestLoop::SendBatches(TimePoint now) {
   }
   std::vector<StreamBatch> batches;
   for (PartitionFeed& feed : feeds_ | std::views::values) {
-    while (std::optional<StreamBatch> batch = feed.TakeUnsentBatch(now)) {
+    while (true) {
+      ASSIGN_OR_RETURN(std::optional<StreamBatch> batch, feed.TakeUnsentBatch(now));
+      if (!batch) break;
       batches.push_back(*std::move(batch));
     }
   }

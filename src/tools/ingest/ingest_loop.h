@@ -9,6 +9,7 @@
 #include "tools/ingest/consumer_group.h"
 #include "tools/ingest/field_watcher.h"
 #include "tools/ingest/progress_reporter.h"
+#include "tools/ingest/turn_schedule.h"
 
 namespace neurocut::tools::ingest {
 
@@ -53,10 +54,7 @@ class IngestLoop {
   std::set<int32_t> assigned_partitions_;
   PartitionFeeds feeds_;  // Of assigned_partitions_, and of all batches in flight.
   std::deque<StreamBatch> in_flight_batches_;
-  // The event time of the last row that was taken, and how far each partition has advanced within
-  // it, as the sum of its turns' shares of its lag.
-  int64_t merge_time_ = 0;
-  std::map<int32_t, double> merge_progress_;
+  TurnSchedule turns_;
   TimePoint commit_time_ = kDistantPast;
   TimePoint settings_time_ = kDistantPast;     // Of the last check of the fields and options.
   TimePoint field_retry_time_ = kDistantPast;  // The fields are not queried before it.

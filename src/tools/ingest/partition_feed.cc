@@ -143,6 +143,14 @@ StatusOr<std::optional<int64_t>> PartitionFeed::PeekRowTime() {
   return IsHeldByLabels() ? std::nullopt : std::optional(row.time);
 }
 
+std::optional<size_t> PartitionFeed::CountRowsUpTo(int64_t time, size_t max_count) {
+  if (!cursor_ || !is_cursor_checked_ || (next_row_ && next_row_->transaction.time > time))
+    return 0;
+  return cursor_->CountMessagesUpTo(time, max_count).transform([&](size_t count) {
+    return std::min(max_count, count + (next_row_ ? 1 : 0));
+  });
+}
+
 Status PartitionFeed::ReadNextRow() {
   for (size_t count = 0; count < kMaxMessagesPerPeek; ++count) {
     if (next_row_ || NeedsPreparation() || is_stopped() || !unsent_batches_.empty()) break;
@@ -313,8 +321,16 @@ bool PartitionFeed::HasUnsentBatch(TimePoint now) const {
          (in_flight_count_ == 0 || may_pipeline);
 }
 
-std::optional<StreamBatch> PartitionFeed::TakeUnsentBatch(TimePoint now) {
+StatusOr<std::optional<StreamBatch>> PartitionFeed::TakeUnsentBatch(TimePoint now) {
   if (!HasUnsentBatch(now)) return std::nullopt;
+  if (Status status =
+          unsent_batches_.front().rows.empty() ? OkStatus() : context_.record.CheckFirstRows();
+      !status.ok()) {
+    if (!IsTransient(status)) return status;
+    transient_error_ = status;
+    retry_time_ = BootClock::now() + kRetryDelay;
+    return std::nullopt;
+  }
   unwritten_letters_ = std::exchange(unsent_batches_.front().dead_letters, {});
   WriteDeadLetters();
   if (!unwritten_letters_.empty()) return std::nullopt;

@@ -31,6 +31,8 @@ class PartitionFeed {
   StatusOr<std::optional<int64_t>> PeekRowTime();
   // Adds the row that PeekRowTime has found to the open batch, unless its label is malformed.
   Status TakeRow();
+  // Like TransactionCursor::CountMessagesUpTo, with the row that PeekRowTime has found.
+  std::optional<size_t> CountRowsUpTo(int64_t time, size_t max_count);
   // Ends the open batch before the next row.
   void FinishBatch();
   // Whether rows of other partitions should wait for this one's, which are on their way.
@@ -47,7 +49,7 @@ class PartitionFeed {
            });
   }
   // Each returned batch must be passed to HandleOutcome.
-  std::optional<StreamBatch> TakeUnsentBatch(TimePoint now);
+  StatusOr<std::optional<StreamBatch>> TakeUnsentBatch(TimePoint now);
   Status HandleOutcome(StreamBatch batch, const Status& outcome, bool is_duplicate);
 
   const TopicPartition& partition() const { return partition_; }
@@ -63,6 +65,7 @@ class PartitionFeed {
   // These are 0 until the feed has opened.
   int64_t applied_end_offset() const { return applied_end_offset_; }
   int64_t GetEndOffset() const;
+  int64_t CountLag() const { return GetEndOffset() - applied_end_offset_; }
   // Without those that retention had deleted when the feed first opened.
   int64_t CountAppliedOffsets() const {
     return std::max<int64_t>(0, applied_end_offset_ - first_retained_offset_);

@@ -75,7 +75,10 @@ Status StreamRecord::CheckOptions() {
   if (producer.ranges.empty()) {
     // A stream that release 622ba7d2 or an earlier one began has no stored options.
     ASSIGN_OR_RETURN(const auto stream, FetchProducer("kafka:" + options_.stream_name));
-    if (stream.ranges.empty()) RETURN_IF_ERROR(CheckRowsAreNew());
+    if (stream.ranges.empty()) {
+      RETURN_IF_ERROR(CheckRowsAreNew());
+      RETURN_IF_ERROR(CreateProducer(GetUnusedProducerId(), 0, ""));
+    }
     RETURN_IF_ERROR(CreateProducer(kAnyStreamProducerId, 0, ""));
     RETURN_IF_ERROR(CreateProducer(producer_id, 0, ViewBytes(std::array{own})));
     ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
@@ -208,6 +211,17 @@ Status StreamRecord::CheckUnusedStream() {
     if (!producer.ranges.empty() || HasUndoneRanges(producer)) return OkStatus();
   }
   return CheckRowsAreNew();
+}
+
+Status StreamRecord::CheckFirstRows() {
+  if (has_checked_first_rows_) return OkStatus();
+  ASSIGN_OR_RETURN(const ProducerDescription producer, FetchProducer(GetUnusedProducerId()));
+  if (!producer.ranges.empty() && producer.ranges.back().last == 0) {
+    if (GetStartTime() == StreamOptions().start_time) RETURN_IF_ERROR(CheckRowsAreNew());
+    RETURN_IF_ERROR(ClaimSequences(GetUnusedProducerId(), 1, 1, ""));
+  }
+  has_checked_first_rows_ = true;
+  return OkStatus();
 }
 
 StatusOr<bool> StreamRecord::CheckPartitionIdentity(const TopicPartition& partition) {

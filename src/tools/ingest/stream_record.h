@@ -3,6 +3,8 @@
 //   kafka::any                   Exists once any stream has stored its options.
 //   kafka:NAME:options           Its metadata are the StreamOptions. Each change takes a sequence.
 //   kafka:NAME                   Its metadata identifies the broker cluster.
+//   kafka:NAME:unused            Has the sequence 0 if the stream began with this record, and the
+//                                sequence 1 from just before its first batch with rows.
 //   kafka:NAME:P:start           Claims the offsets that were deleted before the stream began.
 //   kafka:NAME:P:skipped         Claims the offsets that --skip-offsets and --skip-undone have
 //                                skipped, so that no replay learns them. Through
@@ -88,6 +90,9 @@ class StreamRecord {
   Status CheckWeightField();
   // A stream that exists but has no applied offsets needs the evidence that a new one needs.
   Status CheckUnusedStream();
+  // Call it before a batch with rows is sent. A file may have been trained since the stream began,
+  // so its first rows need that evidence too. Requires a successful CheckOptions.
+  Status CheckFirstRows();
   // Fails if `partition` is not the one that the stream began with. Returns false if it has had no
   // message to identify it by.
   StatusOr<bool> CheckPartitionIdentity(const TopicPartition& partition);
@@ -114,6 +119,7 @@ class StreamRecord {
 
  private:
   Status CheckRowsAreNew();
+  std::string GetUnusedProducerId() const { return "kafka:" + options_.stream_name + ":unused"; }
   StatusOr<ProducerDescription> FetchProducer(const std::string& producer_id);
   // Creates the producer with a batch without rows, unless it exists.
   Status CreateProducer(const std::string& producer_id, int64_t last_sequence,
@@ -131,6 +137,7 @@ class StreamRecord {
   BrokerQueries& brokers_;
   std::optional<StreamOptions> stored_options_;  // Set by a successful CheckOptions.
   bool has_changed_options_ = false;
+  bool has_checked_first_rows_ = false;
   uint64_t checked_rollback_version_ = 0;  // It has left no undone offsets.
   TimePoint condition_retry_time_ = kDistantPast;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <utility>
 
 namespace neurocut::tools::ingest {
 namespace {
@@ -37,19 +38,35 @@ void ParserPool::ParseMessages(std::span<ParsedMessage> messages) {
   });
 }
 
-StatusOr<bool> TransactionCursor::PollMessage() {
-  if (has_message()) return true;
-  chunk_.clear();
-  next_index_ = 0;
-  while (error_.ok() && chunk_.size() < kMaxMessagesPerChunk) {
+bool TransactionCursor::ExtendChunk() {
+  chunk_.erase(chunk_.begin(), chunk_.begin() + std::exchange(next_index_, 0));
+  const size_t old_size = chunk_.size();
+  while (error_.ok() && chunk_.size() < old_size + kMaxMessagesPerChunk) {
     StatusOr<std::optional<KafkaMessage>> message = cursor_->ReadMessage();
     error_ = message.status();
     if (!message.ok() || !message->has_value()) break;
     chunk_.push_back({**std::move(message), Transaction()});
   }
-  if (chunk_.empty()) return error_.ok() ? StatusOr<bool>(false) : error_;
-  parsers_.ParseMessages(chunk_);
+  if (chunk_.size() == old_size) return false;
+  parsers_.ParseMessages(std::span(chunk_).subspan(old_size));
   return true;
+}
+
+StatusOr<bool> TransactionCursor::PollMessage() {
+  if (has_message() || ExtendChunk()) return true;
+  return error_.ok() ? StatusOr<bool>(false) : error_;
+}
+
+std::optional<size_t> TransactionCursor::CountMessagesUpTo(int64_t time, size_t max_count) {
+  for (size_t count = 0; count < max_count; ++count) {
+    if (next_index_ + count == chunk_.size() && !ExtendChunk()) {
+      const bool is_at_end = cursor_->is_at_end() || cursor_->position() >= GetEndOffset();
+      return is_at_end ? std::optional(count) : std::nullopt;
+    }
+    const StatusOr<Transaction>& transaction = chunk_[next_index_ + count].transaction;
+    if (transaction.ok() && transaction->time > time) return count;
+  }
+  return max_count;
 }
 
 }  // namespace neurocut::tools::ingest

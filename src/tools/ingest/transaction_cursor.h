@@ -45,6 +45,9 @@ class TransactionCursor {
 
   // Whether a message has arrived. It fails only after the messages before the error were taken.
   StatusOr<bool> PollMessage();
+  // Reads ahead, and returns the number of messages before the first row after `time`, or
+  // `max_count` if that is less. Returns nullopt if some of them may not have arrived.
+  std::optional<size_t> CountMessagesUpTo(int64_t time, size_t max_count);
   bool has_message() const { return next_index_ < chunk_.size(); }
   // Requires has_message().
   ParsedMessage TakeMessage() { return std::move(chunk_[next_index_++]); }
@@ -55,6 +58,9 @@ class TransactionCursor {
   int64_t GetEndOffset() const { return cursor_->GetEndOffset(); }
 
  private:
+  // Appends messages to chunk_, and returns whether any had arrived.
+  bool ExtendChunk();
+
   std::unique_ptr<PartitionCursor> cursor_;
   ParserPool& parsers_;
   std::vector<ParsedMessage> chunk_;

@@ -86,6 +86,20 @@ def test_busy_topic_that_is_keyed_by_label_stops_no_partition(trained_stream, ge
     assert "Learned 20000 rows" in trained_stream.run_ingest()
 
 
+@pytest.mark.parametrize(("wave_share", "good_partition_count"), [(0.25, 1), (0.28, 11)])
+def test_wave_in_one_partition_is_learned_while_ingest_catches_up(
+    trained_stream, generator, wave_share, good_partition_count
+):
+    """The wave lasts 2 of 10 seconds, so its partition's share of the lag is far lower."""
+    rows = add_times(generate_rows(generator, 20_000), 0, 1 / 2000)
+    for row in rows[4000:8000]:
+        row["fraud"] |= generator.random() < wave_share
+    frauds, good_rows = ([row for row in rows if row["fraud"] == label] for label in (1, 0))
+    partition_rows = [frauds, *split_by_terminal(good_rows, good_partition_count)]
+    create_payments_topic(trained_stream, partition_rows)
+    assert "Learned 20000 rows" in trained_stream.run_ingest()
+
+
 def test_backlog_in_one_partition_does_not_multiply_false_declines(trained_stream, generator):
     """700 ordinary payments in the other partitions have the same period as the backlog."""
     gateway, probe_rows = trained_stream.cluster.get_gateway(), generate_rows(generator, 5000)

@@ -11,8 +11,8 @@ from harness.cluster import Cluster
 from harness.ingest import ROW_TRACKING_MODEL, Stream
 from harness.kafka_broker import ScriptedBroker
 from harness.kafka_cluster import REQUEST_KEYS
-from harness.late_labels import DAY, START
-from harness.processes import BINARY
+from harness.late_labels import DAY, START, append_heartbeat, append_payments, create_labels_topic
+from harness.processes import BINARY, wait_until
 from harness.tables import write_table
 
 RELEASED_BINARY = BINARY.parents[1] / "releases/622ba7d2/neurocut"
@@ -166,6 +166,28 @@ def test_start_time_skips_older_messages_that_lack_the_label(stream, time_field)
     append_rows([{"key": "unlabelled"}], START)
     assert "offset 200 is malformed" in stream.run_ingest(exit_status=1)
     stream.check_model()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_rows_that_wait_for_labels_repeat_no_file_that_is_trained_meanwhile(
+    join, tmp_path, is_restarted
+):
+    (payments,) = join.broker.create_topic("payments")
+    (labels,) = create_labels_topic(join)
+    payments.append_values([None])  # Its offset is claimed, although no row is learned.
+    rows = append_payments(join, payments, 0, 20)
+    if is_restarted:
+        assert "Learned 0 rows" in join.run_ingest()
+    else:
+        ingest = join.start_ingest()
+        wait_until(join.fetch_ranges, "the tombstone's offset is claimed")
+    join.cluster.run_client("train", write_table(tmp_path / "rows.csv", rows), label="fraud")
+    append_heartbeat(labels, 8)
+    output = join.run_ingest(exit_status=1) if is_restarted else ingest.wait_for_exit(1)
+    assert "--start-time" in output
+    join.run_ingest(start_time=START + 1)
+    join.rows.expect_rows(rows)
+    join.check_model()
 
 
 def test_stream_without_learned_rows_repeats_no_file_that_was_trained_since(stream, tmp_path):
