@@ -78,10 +78,16 @@ void RoutedPass::StartHop() {
           hop.is_backward ? stage_servers_[hop.stage_index][index]
                           : AssignReplica(router_.detector_.topology().ListGroupMembers(partition),
                                           options_.server_weights, options_.position);
-      if (first_server) LinkAssignedNode(router_.detector_, *first_server, route);
+      if (first_server && options_.pins_replicas) {
+        call.pinned_route = std::make_unique<Route>(Route{
+            .nodes = {*first_server}, .preferred_count = 1, .active_count = 1, .linked_count = 1});
+      } else if (first_server) {
+        LinkAssignedNode(router_.detector_, *first_server, route);
+      }
       call.hedged.emplace(
           options_.pass_class == wire::BULK_SCORING ? router_.bulk_selector_ : router_.selector_,
-          router_.hedge_budget_, route, hedge_delay, first_server);
+          router_.hedge_budget_, call.pinned_route ? *call.pinned_route : route, hedge_delay,
+          first_server);
       if (IsRetainedForwardHop()) {
         call.hedged->SetMinHedgeDelay(kGroupLatencyHedgeFactor *
                                       router_.group_latencies_[partition.value()]);

@@ -28,6 +28,7 @@ struct PassOptions {
   bool is_replay = false;
   bool is_retained = false;
   WaitRecorder* waits = nullptr;  // If set, it gets a wait for each hop, and must outlive the pass.
+  bool pins_replicas = false;     // See wire::TrainingRequest.
 };
 
 struct PassFailure {
@@ -77,8 +78,9 @@ class RoutedPass {
   struct Call {
     bool is_answered = false;
     bool is_sent = false;
-    Duration send_delay{};             // From the hop's start to the first request.
-    std::optional<HedgedCall> hedged;  // Until it is answered.
+    Duration send_delay{};                // From the hop's start to the first request.
+    std::unique_ptr<Route> pinned_route;  // If it is set, `hedged` refers to it.
+    std::optional<HedgedCall> hedged;     // Until it is answered.
   };
 
   // The position of the unanswered call that `server` could answer.

@@ -27,6 +27,8 @@ struct AttemptPlan {
   bool awaits_every_replica = true;
   // Whether the servers keep the gradients of each execution apart, so that passes can be repeated.
   bool retains_executions = false;
+  // Whether all trainers in `view` get equal shares of the passes, however slow they are.
+  bool has_equal_weights = false;
   std::vector<NodeId> routers;           // At least one, and all in `view`.
   std::vector<double> router_positions;  // See dataflow::RoleAssignment::GetPosition.
   std::string server_weights;            // See dataflow/replica_weights.h.

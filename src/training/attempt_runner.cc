@@ -58,14 +58,24 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
     plan.lagging_servers.Insert(server);
     if (!is_large_batch) trainers.Erase(server);
   }
+  const bool minimizes_memory = std::exchange(minimizes_next_memory_, false);
+  plan.has_equal_weights = minimizes_memory && plan.batches.size() == 1;
+  if (plan.has_equal_weights) {
+    for (const NodeId server : plan.view.ListServers()) {
+      if (parts_.roles.IsTrainer(server)) trainers.Insert(server);
+    }
+  }
   const runtime::StepTuning& tuning = parts_.environment.tuning().steps;
   plan.retains_executions =
-      !std::exchange(merges_next_gradients_, false) && !plan.awaits_every_replica &&
+      !minimizes_memory && !plan.awaits_every_replica &&
       plan.view.ListServers().size() > parts_.environment.topology().partition_count &&
       SumSizes(plan.batches) <= trainers.ListServers().size() *
                                     tuning.max_retained_passes_per_trainer *
                                     tuning.max_training_pass_size;
-  plan.server_weights = weights_.EncodeWeights(trainers);
+  plan.server_weights =
+      plan.has_equal_weights
+          ? dataflow::ReplicaWeights(parts_.environment.topology()).EncodeWeights(trainers)
+          : weights_.EncodeWeights(trainers);
   const bool is_large_cluster = IsLargeCluster(parts_.environment.topology());
   plan.timeout_scale = is_large_cluster && plan.retains_executions
                            ? std::max(timeout_scale_, kLargeClusterTimeoutScale)

@@ -75,8 +75,9 @@ class AttemptRunner {
   void ResetTimeouts();
   // For a recovery, which takes time by itself.
   void SkipRetryDelay() { last_start_time_ = kDistantPast; }
-  // The next attempt retains no executions, and so needs less memory.
-  void MergeNextGradients() { merges_next_gradients_ = true; }
+  // The next attempt retains no executions. If it has one batch, it also divides the passes equally
+  // among all trainers, however slow. So no server needs more memory than it must.
+  void MinimizeNextMemory() { minimizes_next_memory_ = true; }
 
   void CheckInvariants() const;
 
@@ -89,7 +90,7 @@ class AttemptRunner {
   std::optional<AttemptDriver> attempt_;  // Its base is the state of the view.
   std::set<NodeId> full_history_servers_;
   std::map<NodeId, TimePoint> broken_link_times_;  // See AttemptPlan.
-  bool merges_next_gradients_ = false;
+  bool minimizes_next_memory_ = false;
   uint32_t timeout_scale_ = 1;
   uint32_t failed_attempt_count_ = 0;
   TimePoint last_start_time_ = kDistantPast;

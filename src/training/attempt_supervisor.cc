@@ -45,11 +45,16 @@ void AttemptSupervisor::HandleFailedAttempt(AttemptFailure failure) {
   OpenStep& step = parts_.step;
   // A replayed step has been computed before, so its batches are not at fault.
   const bool has_new_batches = !parts_.attempts.attempt().plan().is_replay && !step.empty();
-  const bool retains_executions = parts_.attempts.attempt().plan().retains_executions;
+  const AttemptPlan& plan = parts_.attempts.attempt().plan();
+  // A slow replica leaves its passes, and so their gradients, to the others of its group.
+  const bool may_need_less_memory =
+      plan.retains_executions ||
+      (plan.batches.size() == 1 && !plan.has_equal_weights &&
+       plan.view.ListServers().size() > environment.topology().partition_count);
   parts_.attempts.DiscardAttempt();
   if (failure.cause == AttemptFailure::Cause::kOverMemoryBudget) {
-    return retains_executions ? parts_.attempts.MergeNextGradients()
-                              : HandleOverMemoryBudget(failure);
+    return may_need_less_memory ? parts_.attempts.MinimizeNextMemory()
+                                : HandleOverMemoryBudget(failure);
   }
   if (failure.cause == AttemptFailure::Cause::kFullHistory) {
     environment.Log(runtime::Severity::kInfo, "delaying a step: " + failure.reason);

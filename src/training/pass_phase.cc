@@ -155,6 +155,7 @@ wire::Envelope PassPhase::MakeRequest() const {
   request.set_version_age_ms((environment_.GetTime() - plan_.last_commit_time) / 1ms);
   request.set_timeout_scale(plan_.timeout_scale);
   request.set_server_weights(plan_.server_weights);
+  request.set_pins_replicas(plan_.has_equal_weights);
   request.set_is_replay(plan_.is_replay);
   for (const NodeId server : avoided_servers_.ListServers()) {
     request.add_late_servers(server.value());

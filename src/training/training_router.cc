@@ -89,6 +89,7 @@ void TrainingRouter::HandleRequest(NodeId coordinator, wire::TrainingRequest& re
   base_ = std::move(*request.mutable_base());
   is_replay_ = request.is_replay();
   server_weights_ = request.server_weights();
+  pins_replicas_ = request.pins_replicas();
   router_.SetServerWeights(server_weights_);
   runtime::ServerSet late_servers;
   for (const uint32_t server : request.late_servers()) {
@@ -166,12 +167,12 @@ Status TrainingRouter::StartPass(Job& job) {
   if (job.slices.empty() || input.parameters.thresholds.size() != settings.layers.size()) {
     return absl::DataLossError("a training request does not fit the model");
   }
-  job.pass.emplace(
-      router_,
-      dataflow::PassOptions{wire::TRAINING, base_.state(), job.deadline, attempt_,
-                            job.plan.number(), last_commit_time_, server_weights_,
-                            job.plan.position(), is_replay_, job.plan.is_retained(), &*job.waits},
-      std::move(input));
+  job.pass.emplace(router_,
+                   dataflow::PassOptions{wire::TRAINING, base_.state(), job.deadline, attempt_,
+                                         job.plan.number(), last_commit_time_, server_weights_,
+                                         job.plan.position(), is_replay_, job.plan.is_retained(),
+                                         &*job.waits, pins_replicas_},
+                   std::move(input));
   return OkStatus();
 }
 

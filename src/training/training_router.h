@@ -57,6 +57,7 @@ class TrainingRouter {
   wire::Record base_;
   bool is_replay_ = false;
   std::string server_weights_;
+  bool pins_replicas_ = false;
   TimePoint last_commit_time_;
   dataflow::Route log_route_;
 

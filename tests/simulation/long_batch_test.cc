@@ -1,4 +1,5 @@
 // One batch that needs much time or memory is applied or rejected, and scores stay fresh meanwhile.
+#include <map>
 #include <set>
 
 #include "runtime/guards.h"
@@ -228,6 +229,32 @@ TEST_P(LongBatchTest, IncompleteGroupRejectsNoBatchForItsMemory) {
   run_->scheduler.RunFor(7s);
   EXPECT_EQ(answer_count_, 0);
   EXPECT_TRUE(run_->scheduler.RunUntil([&] { return answer_count_ == 1; }, 20s));
+}
+
+// A server reports that it is over the budget once it has got over 40% of the batch's 30 passes.
+TEST_P(ThreeReplicaLongBatchTest, SlowReplicasGetNoBatchRejectedForItsMemory) {
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/100),
+               {.steps = {.training_pass_size = 32, .max_training_pass_size = 32}});
+  run_->history.AllowAnyRejection();
+  for (const uint32_t id : {1, 2}) run_->cluster.GetMachine(NodeId(id)).slice_duration = 10ms;
+  for (int index = 0; index < 20; ++index) SendBatches({MakeBatch(90)});
+  run_->cluster.GetMachine(NodeId(0)).slice_duration = 2ms;
+  std::map<std::pair<wire::AttemptId, NodeId>, std::set<uint32_t>> pass_numbers;
+  size_t report_count = 0;
+  run_->cluster.set_interceptor([&](NodeId sender, NodeId receiver, wire::Envelope& message) {
+    if (const wire::StageRequest& request = message.stage_request(); request.has_attempt()) {
+      pass_numbers[{request.attempt(), receiver}].insert(request.rank());
+    }
+    if (pass_numbers[{message.server_status().attempt_progress().attempt(), sender}].size() > 12) {
+      message.mutable_server_status()->mutable_attempt_progress()->set_exceeded_memory_budget(1);
+      ++report_count;
+    }
+    return true;
+  });
+  const ClientCounters counters = SendBatches({MakeBatch(30 * 32)});
+  run_->cluster.set_interceptor(nullptr);
+  EXPECT_GT(report_count, 0);
+  EXPECT_EQ(counters.acknowledged_batch_count, 1);
 }
 
 // The old values of committed steps share the memory budget.
