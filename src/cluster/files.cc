@@ -1,6 +1,7 @@
 #include "cluster/files.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -18,6 +19,8 @@ namespace neurocut::cluster {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kFirstClusterVersionFileName = "first-cluster-version";
 
 // Returns the directory that contains `path`, and first creates it if it is missing.
 StatusOr<fs::path> CreateParent(const fs::path& path) {
@@ -137,6 +140,17 @@ Status LinkOrCopyFile(const fs::path& source, const fs::path& destination) {
     RETURN_IF_ERROR(SyncPath(destination));
   }
   return SyncPath(parent);
+}
+
+Status WriteFirstClusterVersion(const fs::path& config_directory, uint32_t version) {
+  return WriteFileAtomically(config_directory / kFirstClusterVersionFileName,
+                             fmt::format("{}\n", version));
+}
+
+std::optional<uint32_t> ReadFirstClusterVersion(const fs::path& config_directory) {
+  const StatusOr<std::string> text = ReadWholeFile(config_directory / kFirstClusterVersionFileName);
+  uint32_t version = 0;
+  return text.ok() && absl::SimpleAtoi(*text, &version) ? std::optional(version) : std::nullopt;
 }
 
 StatusOr<std::string> ReadModelText(const fs::path& model) {

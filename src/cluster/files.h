@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -38,5 +39,10 @@ Status LinkOrCopyFile(const std::filesystem::path& source,
 
 // Returns the content of a model file, or of a network directory's model.toml.
 StatusOr<std::string> ReadModelText(const std::filesystem::path& model);
+
+// A resize leaves the old layout's cluster version beside the cluster file, so that it finalizes no
+// upgrade. Earlier releases would refuse a new key in that file.
+Status WriteFirstClusterVersion(const std::filesystem::path& config_directory, uint32_t version);
+std::optional<uint32_t> ReadFirstClusterVersion(const std::filesystem::path& config_directory);
 
 }  // namespace neurocut::cluster

@@ -35,6 +35,8 @@ struct ControllerOptions {
   Duration repair_delay = 5min;
   // For the log's index. Near it, the cluster refuses batches as for a full disk.
   uint64_t max_log_memory_bytes = UINT64_MAX;
+  // A new cluster starts at its release's highest cluster version, but not above this one.
+  uint32_t max_first_cluster_version = UINT32_MAX;
   replication::HistoryOptions history;
   OriginFile* origin_file = nullptr;    // Optional. It must outlive the node.
   StartRecord* start_record = nullptr;  // Likewise.

@@ -343,6 +343,8 @@ Status RunController(const NodeContext& context) {
        .accepted_omission_version = Version(context.options.accepted_omission_version),
        .repair_delay = std::chrono::milliseconds(context.config.repair_delay_ms),
        .max_log_memory_bytes = GetMaxLogMemoryBytes(context),
+       .max_first_cluster_version =
+           cluster::ReadFirstClusterVersion(context.config_directory).value_or(UINT32_MAX),
        .history = {.cluster_id = context.config.cluster_id,
                    .accepted_cluster_id = context.options.accepted_cluster_id,
                    .kept_cluster_id = context.options.kept_cluster_id,

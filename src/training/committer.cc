@@ -110,10 +110,11 @@ void Committer::Commit(wire::Record record, const AttemptDriver* attempt) {
   parts_.batches.AssignAnswers(Version(record.version()));
   parts_.admin.requests().ObserveCommitStart();
   parts_.reporter.ObserveCommitStart(attempt);
-  // A new cluster starts at the highest version. After a stop, a release may need a higher one.
+  // After a stop, a release may need a higher version.
   const runtime::VersionRange versions = runtime::GetSupportedClusterVersions();
-  record.set_cluster_version(head_ ? std::max(record.cluster_version(), versions.min)
-                                   : versions.max);
+  record.set_cluster_version(
+      head_ ? std::max(record.cluster_version(), versions.min)
+            : std::clamp(record.cluster_version(), versions.min, versions.max));
   runtime::AdaptRecordToRelease(record);
   parts_.election.Commit(record);
   committing_ = std::move(record);

@@ -16,7 +16,8 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
                          replication::Election& election, const replication::PeerTracker& peers,
                          const replication::ConnectivityMonitor& connectivity,
                          Duration checkpoint_interval, SnapshotOptions snapshot_options,
-                         Version accepted_omission_version, Duration repair_delay)
+                         Version accepted_omission_version, Duration repair_delay,
+                         uint32_t max_first_cluster_version)
     : environment_(environment),
       settings_(settings),
       log_(log),
@@ -55,7 +56,8 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
     }
   } else {
     replicas_.Reset(runtime::MakeInitialState(settings), {});
-    EnterMode<StartupMode>(StartupMode::Parts{environment, settings, replicas_, committer_});
+    EnterMode<StartupMode>(StartupMode::Parts{environment, settings, replicas_, committer_,
+                                              max_first_cluster_version});
   }
   environment.Log(runtime::Severity::kInfo, fmt::format("coordinating epoch {}", epoch_.value()));
 }

@@ -21,7 +21,9 @@ void StartupMode::CommitFirstRecordIfReady() {
     if (status == nullptr || !status->has_state()) return;
     digest += status->digest();
   }
-  parts_.committer.Commit(MakeFirstRecord(parts_.settings, digest));
+  wire::Record record = MakeFirstRecord(parts_.settings, digest);
+  record.set_cluster_version(parts_.max_cluster_version);
+  parts_.committer.Commit(std::move(record));
 }
 
 }  // namespace neurocut::training

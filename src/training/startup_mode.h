@@ -13,6 +13,7 @@ class StartupMode {
     const model::ModelSettings& settings;
     const ReplicaTracker& replicas;
     Committer& committer;
+    uint32_t max_cluster_version;  // Of the first record. The release's own limit applies too.
   };
 
   explicit StartupMode(Parts parts)

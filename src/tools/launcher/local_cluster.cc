@@ -199,16 +199,17 @@ Status ResizeCluster(const LocalClusterOptions& options, const plan::Placement& 
   RETURN_IF_ERROR(cluster::ProtectLocalEtcd(cluster.config, cluster.paths.GetConfigDirectory()));
   cluster.paths.is_resizing = true;
   RETURN_IF_ERROR(cluster::WriteClusterFile(cluster.paths.GetClusterFile(), cluster.config));
-  ASSIGN_OR_RETURN(std::string public_id, export_cluster(cluster, network_directory));
+  ASSIGN_OR_RETURN(const ExportedCluster exported, export_cluster(cluster, network_directory));
   cluster.paths.is_resizing = false;
 
   cluster.config = public_config;
   // The new layout's log has no record of an accepted loss, which may have changed the id.
-  cluster.config.cluster_id = std::move(public_id);
+  cluster.config.cluster_id = exported.cluster_id;
   ReplaceServers(placement, cluster.config);
   cluster.ports = {};
   RETURN_IF_ERROR(ReserveAllPorts(cluster));
-  RETURN_IF_ERROR(CommitResize(cluster.paths, network_directory, cluster.config));
+  RETURN_IF_ERROR(
+      CommitResize(cluster.paths, network_directory, cluster.config, exported.cluster_version));
   RETURN_IF_ERROR(FinishResize(cluster.paths));
   cluster.ports = {};
   ASSIGN_OR_RETURN(cluster.config, cluster::ReadClusterFile(cluster.paths.GetClusterFile()));

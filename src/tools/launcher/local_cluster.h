@@ -58,10 +58,15 @@ struct LocalCluster {
   NodeCounts pending_counts;  // To be reached once the cluster runs.
 };
 
+// What a resize carries over besides the export.
+struct ExportedCluster {
+  std::string cluster_id;  // The one that clients see.
+  uint32_t cluster_version = 0;
+};
+
 // Runs the nodes of a cluster, exports its network into a directory, and stops the nodes.
-// Returns the cluster id that clients see.
 using ClusterExporter =
-    std::function<StatusOr<std::string>(LocalCluster&, const std::filesystem::path&)>;
+    std::function<StatusOr<ExportedCluster>(LocalCluster&, const std::filesystem::path&)>;
 
 // Locks the data directory, creates, checks or resizes its configuration, and reserves its ports.
 StatusOr<LocalCluster> OpenLocalCluster(const LocalClusterOptions& options,

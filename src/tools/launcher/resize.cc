@@ -162,7 +162,7 @@ void ReplaceServers(const plan::Placement& placement, cluster::ClusterConfig& co
 }
 
 Status CommitResize(const LocalPaths& paths, const fs::path& network_directory,
-                    cluster::ClusterConfig config) {
+                    cluster::ClusterConfig config, uint32_t cluster_version) {
   ASSIGN_OR_RETURN(const std::string fingerprint, GetOriginalFingerprint(paths, config));
   ASSIGN_OR_RETURN(const auto network, model::LoadNetwork(network_directory));
   ASSIGN_OR_RETURN(const auto layers, cluster::BuildLayerAssignment(config, network->settings()));
@@ -175,6 +175,7 @@ Status CommitResize(const LocalPaths& paths, const fs::path& network_directory,
           RETURN_IF_ERROR(CopyCredentials(paths.GetConfigDirectory(), config, staging));
         }
         RETURN_IF_ERROR(cluster::WriteFileAtomically(staging / kFingerprintFileName, fingerprint));
+        RETURN_IF_ERROR(cluster::WriteFirstClusterVersion(staging, cluster_version));
         return cluster::WriteClusterFile(staging / cluster::kClusterFileName, config);
       });
 }

@@ -31,7 +31,7 @@ void ReplaceServers(const plan::Placement& placement, cluster::ClusterConfig& co
 // Writes the configuration directory of the new cluster, whose model is `network_directory`. It
 // appears atomically in the resize directory, and that is the commit point.
 Status CommitResize(const LocalPaths& paths, const std::filesystem::path& network_directory,
-                    cluster::ClusterConfig config);
+                    cluster::ClusterConfig config, uint32_t cluster_version);
 
 // Completes a committed resize, or discards any other. May be repeated after a crash at any point.
 Status FinishResize(const LocalPaths& paths);

@@ -10,6 +10,9 @@
 
 #include "cluster/credential_files.h"
 #include "tools/archive/complete_archive.h"
+#include "tools/client/admin_action.h"
+#include "tools/client/blocking_client.h"
+#include "tools/client/json_response.h"
 #include "tools/export/final_export.h"
 #include "tools/launcher/log_files.h"
 #include "tools/launcher/online_resize.h"
@@ -186,9 +189,9 @@ Status FinishStart(const UpOptions& options, const LocalCluster& cluster, Superv
   return OkStatus();
 }
 
-StatusOr<std::string> ExportOldLayout(const UpOptions& options, LocalCluster& cluster,
-                                      const std::filesystem::path& directory,
-                                      const FileDescriptor& ready_pipe) {
+StatusOr<ExportedCluster> ExportOldLayout(const UpOptions& options, LocalCluster& cluster,
+                                          const std::filesystem::path& directory,
+                                          const FileDescriptor& ready_pipe) {
   PrintLine("Resizing: recovering the old layout, without serving clients");
   RETURN_IF_ERROR(CheckAcceptedId(cluster, options.cluster.accepted_cluster_id));
   Supervisor supervisor(cluster, ListNodeArguments(options));
@@ -203,7 +206,14 @@ StatusOr<std::string> ExportOldLayout(const UpOptions& options, LocalCluster& cl
                                   options.archive_directory));
   PrintLine("Resizing: exporting the network, without its automatic snapshots");
   RETURN_IF_ERROR(ExportNetwork(gateways, directory).status());
-  if (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) return gateways.front().cluster->GetId();
+  ASSIGN_OR_RETURN(
+      const uint32_t cluster_version,
+      ConvertResponse(
+          BlockingClient(gateways, {.retry_timeout = 30s}).Get(kAdminStatePath),
+          [](const nlohmann::json& state) { return state.at("cluster_version").get<uint32_t>(); }));
+  if (supervisor.RunOnce() && !IsReaderGone(ready_pipe)) {
+    return ExportedCluster{gateways.front().cluster->GetId(), cluster_version};
+  }
   return MakeError(StatusCode::kCancelled, "stopped before the resize was committed");
 }
 
@@ -233,9 +243,10 @@ Status ReachPendingCounts(const UpOptions& options, const LocalCluster& cluster,
 Status Supervise(UpOptions options, FileDescriptor& ready_pipe) {
   const auto export_cluster = [&](LocalCluster& old_cluster,
                                   const std::filesystem::path& directory) {
-    StatusOr<std::string> id = ExportOldLayout(options, old_cluster, directory, ready_pipe);
+    StatusOr<ExportedCluster> exported =
+        ExportOldLayout(options, old_cluster, directory, ready_pipe);
     options.cluster.accepted_cluster_id.clear();  // The old layout has accepted the loss.
-    return id;
+    return exported;
   };
   ASSIGN_OR_RETURN(LocalCluster cluster, OpenLocalCluster(options.cluster, export_cluster));
   const cluster::ClusterConfig& config = cluster.config;

@@ -5,8 +5,10 @@ import signal
 from pathlib import Path
 
 import pytest
+from harness.cluster import Cluster
 from harness.fault_cluster import FaultCluster
 from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
+from harness.workload import make_batch
 
 NEXT_BINARY = Path(os.environ.get("NEUROCUT_NEXT_BINARY", BINARY.with_name("neurocut_next")))
 RELEASED_BINARY = BINARY.parents[1] / "releases/622ba7d2/neurocut"
@@ -95,3 +97,26 @@ def test_every_node_is_upgraded_under_load_after_going_back_halfway(
     assert cluster.get_versions() == (version + 1, {version + 1})
     cluster.stop()
     cluster.verify_histories()
+
+
+def test_change_of_the_partitions_finalizes_no_upgrade(manage_cluster, payment_model, tmp_path):
+    if not RELEASED_BINARY.exists() and not os.environ.get("CI"):
+        pytest.skip("needs `scripts/build-release 622ba7d2`")
+    cluster = manage_cluster(Cluster(tmp_path / "data", RELEASED_BINARY))
+
+    def restart_cluster(binary, **options):
+        """Returns the cluster version."""
+        cluster.stop()
+        cluster.binary = binary
+        cluster.start(**options)
+        assert cluster.get_gateway().get_model_state() == state
+        return cluster.get_gateway().fetch_json("/v1/admin/state")["cluster_version"]
+
+    cluster.start(model=payment_model, partitions=1, replicas=1, threads=1, port=0)
+    cluster.get_gateway().train_batch(make_batch(0))
+    state = cluster.get_gateway().get_model_state()
+    assert restart_cluster(BINARY, partitions=2) == 4
+    assert restart_cluster(RELEASED_BINARY) == 4
+    restart_cluster(BINARY)
+    cluster.run_client("cluster", "finalize-upgrade")
+    assert restart_cluster(BINARY, partitions=1) == 5
