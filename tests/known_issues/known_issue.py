@@ -5,7 +5,6 @@ of the set-up, fails the test. CPU load may make a bug likelier to show, but mus
 """
 
 import os
-import random
 import re
 import subprocess
 import time
@@ -13,16 +12,6 @@ import time
 import pytest
 from harness.processes import build_command
 from harness.workload import PROBE_ROWS
-
-WIDE_INPUT_COUNT = 280_000
-# It has 36 million connections.
-WIDE_MODEL = f"""
-[network]
-neurons = {WIDE_INPUT_COUNT}
-layer_shares = [1]
-dense_neurons = 128
-inputs_per_row = 10
-"""
 
 
 class BrokenPromiseError(Exception):
@@ -66,15 +55,3 @@ def start_client(resources, cluster, *arguments, **options):
     process = resources.enter_context(subprocess.Popen(command, stdin=subprocess.DEVNULL))
     resources.callback(process.kill)
     return process
-
-
-def make_wide_batch(producer_id, sequence, row_count, row_width):
-    """Returns a batch for WIDE_MODEL. Consecutive rows have consecutive ranges of inputs."""
-    generator = random.Random(sequence)
-    rows = []
-    for row_index in range(sequence * row_count, (sequence + 1) * row_count):
-        start = row_index * row_width % WIDE_INPUT_COUNT
-        values = generator.choices([0.01, -0.01, 0.02], k=row_width)
-        rows.append({"indices": list(range(start, start + row_width)), "values": values})
-    labels = [index % 2 for index in range(row_count)]
-    return {"producer_id": producer_id, "sequence": sequence, "inputs": rows, "labels": labels}
