@@ -11,7 +11,7 @@ import subprocess
 import tarfile
 
 import pytest
-from harness.cluster import Cluster
+from harness.cluster import Cluster, reserve_subnet
 from harness.machines import MachineCluster, OldMachines
 from harness.processes import build_command, get_error_output, is_stopped, run_neurocut, wait_until
 from harness.stored import STORED_DIRECTORY
@@ -162,8 +162,14 @@ def test_directory_of_e6a0ecc_upgrades_without_a_statement(
     assert get_cluster_id(cluster) == cluster.read_config()["cluster_id"]
 
 
-def test_restored_backup_of_e6a0ecc_reuses_no_version(manage_cluster, tmp_path):
+def test_restored_backup_of_e6a0ecc_reuses_no_version(manage_cluster, tmp_path, request):
     cluster = manage_cluster(Cluster(extract_backup_of_e6a0ecc(tmp_path)))
+    # Concurrent tests start the same backup, and unlike `up`, `node` cannot choose other ports.
+    subnet, reservation = reserve_subnet()
+    request.addfinalizer(reservation.close)
+    stored_host = cluster.list_node_configs("controller")[0]["host"]
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace(f'"{stored_host}"', f'"{subnet}.1"'))
     assert COPY_MESSAGE in cluster.start(check=False).stderr
 
     # A controller that has started may append to its log, and must remember the copy.
