@@ -91,6 +91,7 @@ void BootstrapProtocol::HandleReport(uint32_t controller_index, gate::Report rep
   }
   // Answers a new peer at once, which completes the round trip sooner.
   if (!peer.report || (!was_reachable && now - peer.echoed_time < kReportLifetime) ||
+      (report.awaits_transaction() && !peer.report->awaits_transaction()) ||
       (report.is_exiting() && !own_handover_)) {
     next_report_time_ = now;
   }
@@ -142,6 +143,13 @@ void BootstrapProtocol::HandleMemberStatus(const MemberStatus& status) {
   report_.set_requests_cold_start(status.requests_cold_start);
   report_.clear_admission();
   if (status.admission) *report_.mutable_admission() = *status.admission;
+}
+
+void BootstrapProtocol::SetElectionFields(bool awaits_transaction,
+                                          std::optional<Duration> sync_latency) {
+  report_.set_awaits_transaction(awaits_transaction);
+  report_.clear_sync_latency();
+  if (sync_latency) report_.set_sync_latency(sync_latency->count());
 }
 
 void BootstrapProtocol::BeginHandover(TimePoint now) {
@@ -262,16 +270,30 @@ TimePoint BootstrapProtocol::Advance(TimePoint now) {
 }
 
 ReportList BootstrapProtocol::ListReports(TimePoint now) const {
+  return ListReportsSince(now - kReportLifetime + Duration(1));
+}
+
+ReportList BootstrapProtocol::ListReportsSince(TimePoint start_time) const {
   ReportList reports;
   for (const Peer& peer : peers_) {
-    reports.push_back(now - peer.echoed_time < kReportLifetime ? &*peer.report : nullptr);
+    reports.push_back(peer.report && peer.echoed_time >= start_time ? &*peer.report : nullptr);
   }
   reports[options_.self_index] = &report_;
   return reports;
 }
 
+bool BootstrapProtocol::IsTransactionLate(TimePoint now) const {
+  return std::ranges::any_of(ListReports(now), [](const gate::Report* report) {
+    return report && report->awaits_transaction();
+  });
+}
+
 bool BootstrapProtocol::IsCurrentVoter(const gate::Report* report) const {
-  return report && report->phase() == gate::VOTER &&
+  return IsCurrentMember(report) && report->phase() == gate::VOTER;
+}
+
+bool BootstrapProtocol::IsCurrentMember(const gate::Report* report) const {
+  return report && (report->phase() == gate::VOTER || report->phase() == gate::LEARNER) &&
          report->disk().promised_ballot() == generation_.number() &&
          promised_ballot() <= generation_.number();
 }

@@ -43,6 +43,8 @@ struct GateOptions {
 struct MemberStatus {
   bool is_voter = false;
   bool is_serving = false;
+  uint64_t term = 0;
+  uint64_t leader_id = 0;
   uint64_t leader_term = 0;
   bool is_stalled = false;
   // Set by the reconfiguration leader only.
@@ -63,6 +65,8 @@ class BootstrapProtocol {
   // The operation in progress failed, or the running member ended or must be replaced.
   void HandleFailure(TimePoint now);
   void HandleMemberStatus(const MemberStatus& status);
+  // Sets these fields of gate::Report.
+  void SetElectionFields(bool awaits_transaction, std::optional<Duration> sync_latency);
   // Ends the member for good, and tells one other controller what its disk holds. That controller
   // can later start a generation with this one alone. Call it once, before the process exits.
   void BeginHandover(TimePoint now);
@@ -76,8 +80,14 @@ class BootstrapProtocol {
   const gate::Generation& generation() const { return generation_; }
   // The pointers are valid until the next HandleReport.
   ReportList ListReports(TimePoint now) const;
+  // As ListReports, but only those that were sent after `start_time`.
+  ReportList ListReportsSince(TimePoint start_time) const;
+  // Whether any reachable controller reports `awaits_transaction`.
+  bool IsTransactionLate(TimePoint now) const;
   // True if `report` comes from a voter of the newest generation, which no known ballot supersedes.
   bool IsCurrentVoter(const gate::Report* report) const;
+  // Likewise for a voter or a learner.
+  bool IsCurrentMember(const gate::Report* report) const;
   // True if `report` comes from a controller that waits to be added as a learner.
   bool IsCandidate(const gate::Report* report) const;
   std::optional<gate::Admission> FindAdmission(const ReportList& reports, uint64_t token) const;

@@ -7,6 +7,7 @@
 #include <boost/beast/http/string_body.hpp>
 #include <nlohmann/json.hpp>
 
+#include "consensus/etcd_formats.pb.h"
 #include "consensus/naming.h"
 
 namespace neurocut::consensus {
@@ -62,6 +63,7 @@ StatusOr<EtcdReply> DecodeReply(const Json& json, uint64_t expected_member_id) {
 StatusOr<EtcdReply> ParseResponse(const http::response<http::string_body>& response,
                                   uint64_t expected_member_id) {
   constexpr size_t kMaxErrorBytes = 200;
+  if (response.result() == http::status::no_content) return EtcdReply();  // Of the peer port.
   if (response.result() != http::status::ok) {
     return MakeError(StatusCode::kUnavailable, "HTTP status {}: {}", response.result_int(),
                      response.body().substr(0, kMaxErrorBytes));
@@ -110,6 +112,17 @@ EtcdRequest EtcdRequest::EncodeTransferLeadership(uint64_t member_id) {
   return {"/v3/maintenance/transfer-leadership", fmt::format(R"({{"targetID":"{}"}})", member_id)};
 }
 
+EtcdRequest EtcdRequest::EncodeCampaign(uint64_t etcd_cluster_id, uint64_t member_id,
+                                        uint64_t term) {
+  constexpr int kTimeoutNowType = 14;
+  etcd::RaftMessage message;
+  message.set_type(kTimeoutNowType);
+  message.set_receiver_id(member_id);
+  message.set_term(term);
+  return {"/raft", message.SerializeAsString(),
+          fmt::format("X-Etcd-Cluster-ID: {:x}\r\nX-Server-Version: 3.4.23\r\n", etcd_cluster_id)};
+}
+
 struct EtcdClient::Connection {
   std::unique_ptr<transport::Stream> stream;
   Handler on_reply;  // Null while the connection is idle.
@@ -132,8 +145,8 @@ void EtcdClient::Send(const EtcdRequest& request, TimePoint deadline, Handler on
   connection.deadline = deadline;
   connection.parser.emplace().eager(true);
   connection.stream->Append(
-      fmt::format("POST {} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n", request.path,
-                  kEtcdHostField, request.body.size()));
+      fmt::format("POST {} HTTP/1.1\r\nHost: {}\r\n{}Content-Length: {}\r\n\r\n", request.path,
+                  kEtcdHostField, request.header_lines, request.body.size()));
   connection.stream->Append(request.body);
   connection.stream->Flush();
 }

@@ -50,8 +50,13 @@ struct EtcdRequest {
   // Only the raft leader accepts it.
   static EtcdRequest EncodeTransferLeadership(uint64_t member_id);
 
+  // For the peer port. A voter whose term is at most `term` starts an election in the next one, as
+  // for a transfer of the leadership. Raft is safe whenever that happens.
+  static EtcdRequest EncodeCampaign(uint64_t etcd_cluster_id, uint64_t member_id, uint64_t term);
+
   std::string_view path;
   std::string body;
+  std::string header_lines;
 };
 
 // Calls one etcd member's JSON gateway over kept-alive connections, one for each open request.

@@ -8,19 +8,26 @@
 #include <limits>
 
 #include "consensus/bootstrap_protocol.h"
+#include "consensus/election_trigger.h"
 #include "consensus/member_monitor.h"
 #include "consensus/member_process.h"
 #include "consensus/member_storage.h"
+#include "consensus/naming.h"
 #include "consensus/register_client.h"
+#include "consensus/socket_reset.h"
 #include "runtime/cluster_version.h"
 
 namespace neurocut::consensus {
 namespace {
 
-constexpr Duration kMinElectionTimeout = 160ms;
-constexpr Duration kMaxElectionTimeout = 10s;
-// An election needs two round trips and two fsyncs within one election timeout.
-constexpr int kElectionTimeoutFactor = 5;
+// etcd's own, while ElectionTrigger starts the elections. It allows for fsyncs of over 500 ms. It
+// is no longer, because etcd's timeouts for connections and lost proposals grow with it.
+constexpr Duration kMinFallbackElectionTimeout = 2s;
+constexpr Duration kLateTransactionDelay = 80ms;
+// Two report intervals and some slack: an echo is never older while a controller works.
+constexpr Duration kMaxEchoAge = 300ms;
+constexpr Duration kLateCheckInterval = 10ms;
+constexpr Duration kSyncSampleInterval = 500ms;
 // A stalled member no longer counts toward the majority whose absence starts a cold start.
 constexpr Duration kMinStallTimeout = 2s;
 constexpr Duration kMinReplacementTimeout = 10s;
@@ -71,10 +78,12 @@ Status ValidateOptions(const EtcdOptions& options, uint32_t controller_count) {
 class GatedEtcd final : public EtcdConsensus, private GateHost {
  public:
   GatedEtcd(transport::EventLoop& loop, EtcdOptions options,
-            std::optional<transport::TlsContext> tls, std::unique_ptr<MemberStorage> storage)
+            std::optional<transport::TlsContext> tls, transport::TlsContext peer_tls,
+            std::unique_ptr<MemberStorage> storage)
       : loop_(loop),
         options_(std::move(options)),
         tls_(std::move(tls)),
+        peer_tls_(std::move(peer_tls)),
         self_index_(loop.topology().GetControllerIndex(loop.self())),
         storage_(std::move(storage)),
         gate_(*this, {.self_index = self_index_,
@@ -107,7 +116,10 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   TimePoint Advance() override {
     const TimePoint now = loop_.GetTime();
     const bool has_new_reply = monitor_ && monitor_->has_new_reply();
-    if (std::exchange(is_gate_due_, false) || has_new_reply || now >= gate_time_) AdvanceGate(now);
+    if (std::exchange(is_gate_due_, false) || has_new_reply || now >= gate_time_ ||
+        IsOwnTransactionLate(now) != late_start_time_.has_value()) {
+      AdvanceGate(now);
+    }
     return std::min(gate_time_, register_.Advance(now));
   }
 
@@ -148,7 +160,12 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
       gate_.HandleMemberStatus(member_status);
       if (!status.ok()) Fail(status);
     }
-    gate_time_ = std::min(gate_.Advance(now), now + kProcessCheckInterval);
+    ResetSocketsIfLinkReturned(now);
+    UpdateElectionFields(now);
+    gate_time_ = std::min(gate_.Advance(now),
+                          now + (late_start_time_ ? kLateCheckInterval : kProcessCheckInterval));
+    if (late_start_time_) StartElectionIfDue(now);
+    register_.set_min_latency(late_start_time_ ? trigger_.sync_latency() : Duration());
     if (monitor_) gate_time_ = std::min(gate_time_, monitor_->Advance(now));
 
     std::vector<ServingMember> members;
@@ -168,6 +185,94 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
     if (on_handover_ && gate_.IsHandoverFinished(now)) std::exchange(on_handover_, nullptr)();
   }
 
+  // Unlike the nodes' links, etcd's connections stay in TCP backoff for seconds after a long cut.
+  void ResetSocketsIfLinkReturned(TimePoint now) {
+    const uint32_t previous_count = std::exchange(reachable_count_, gate_.CountReachable(now));
+    if (reachable_count_ <= previous_count || !process_) return;
+    const StatusOr<int> reset_count = ResetStalledSockets(process_->pid());
+    if (reset_count.value_or(0) > 0) {
+      loop_.Log(
+          runtime::Severity::kInfo,
+          fmt::format("reset {} of etcd's connections that were in TCP backoff", *reset_count));
+    } else if (!reset_count.ok() && !std::exchange(has_reset_failed_, true)) {
+      loop_.Log(runtime::Severity::kWarning,
+                fmt::format("etcd's connections may return late after a cut: {}",
+                            GetMessage(reset_count.status())));
+    }
+  }
+
+  bool IsOwnTransactionLate(TimePoint now) const {
+    return register_.GetWaitStartTime(now) <= now - kLateTransactionDelay;
+  }
+
+  void UpdateElectionFields(TimePoint now) {
+    // A pause of this process is no time of waiting.
+    const bool was_paused = now - std::exchange(advance_time_, now) > kMaxEchoAge / 2;
+    if (!IsOwnTransactionLate(now)) {
+      late_start_time_.reset();
+    } else if (!late_start_time_ || was_paused) {
+      late_start_time_ = now;
+    }
+    gate_.SetElectionFields(late_start_time_.has_value(), sync_latency_);
+    if (!monitor_ || !gate_.IsTransactionLate(now)) {
+      if (now >= next_sample_time_) sync_latency_.reset();
+    } else if (now >= next_sample_time_) {
+      MeasureSyncLatency();
+    }
+  }
+
+  void MeasureSyncLatency() {
+    next_sample_time_ = kDistantFuture;
+    runtime::RunJobWithResult(
+        loop_, runtime::JobQueue::kDiskRead,
+        [this] { return storage_->MeasureSyncLatency(/*sample_count=*/1); },
+        [this](const StatusOr<Duration>& latency) {
+          // The member has preallocated its WAL, and so may work on a full disk.
+          sync_latency_ = latency.value_or(Duration());
+          next_sample_time_ = loop_.GetTime() + kSyncSampleInterval + *sync_latency_;
+          election_timeout_ =
+              ComputeElectionTimeout(*sync_latency_, gate_.GetRoundTripTime(loop_.GetTime()));
+          is_gate_due_ = true;
+        });
+  }
+
+  void StartElectionIfDue(TimePoint now) {
+    const Duration round_trip_time = gate_.GetRoundTripTime(now);
+    const TimePoint min_echo_time = now - kMaxEchoAge - round_trip_time;
+    const MemberStatus status = monitor_ ? monitor_->status() : MemberStatus();
+    ElectionTrigger::Input input{
+        .wait_start_time = std::max(*late_start_time_ - kLateTransactionDelay, member_start_time_),
+        .voters = gate_.ListReportsSince(std::max(*late_start_time_, min_echo_time)),
+        .controller_index = self_index_,
+        .own_term = status.term,
+        .is_leader_silent = status.leader_id != 0 &&
+                            std::ranges::none_of(gate_.ListReportsSince(min_echo_time),
+                                                 [&](const gate::Report* report) {
+                                                   return report &&
+                                                          report->member_id() == status.leader_id;
+                                                 }),
+        .round_trip_time = round_trip_time};
+    // A learner may have been promoted seconds before its controller can know that.
+    std::ranges::replace_if(
+        input.voters, [this](auto* report) { return !gate_.IsCurrentMember(report); }, nullptr);
+    const auto campaign = trigger_.Advance(input, now);
+    if (!campaign) return;
+    const uint64_t member_id = input.voters[campaign->controller_index]->member_id();
+    transport::Address address = options_.addresses[campaign->controller_index];
+    ++address.port;
+    // A kept connection could be in TCP backoff. The next campaign repeats one that fails.
+    campaign_client_.emplace(loop_.io_context(), address, peer_tls_, member_id);
+    campaign_client_->Send(EtcdRequest::EncodeCampaign(
+                               GetEtcdClusterId(options_.cluster_id, gate_.generation().number()),
+                               member_id, campaign->term),
+                           kDistantFuture, [](const StatusOr<EtcdReply>&) {});
+    if (!gate_.report().is_serving()) return;
+    loop_.Log(runtime::Severity::kInfo,
+              fmt::format("no reply from etcd for {:.2f} s; the member of {} starts an election",
+                          ToSeconds(now - input.wait_start_time),
+                          GetMemberName(campaign->controller_index)));
+  }
+
   // Sets the fields of `status` that the monitor cannot know. Fails if the member must be replaced.
   Status CheckMember(TimePoint now, MemberStatus& status) {
     RETURN_IF_ERROR(process_->CheckRunning());
@@ -178,7 +283,10 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
     }
     check_time_ = now;
     const Duration stall = now - std::max(stall_start_time_, monitor_->progress_time());
-    const Duration replacement_timeout = kMinReplacementTimeout + 20 * election_timeout_;
+    // A new member repeats a lost first proposal after 5 s and two of etcd's election timeouts.
+    const Duration replacement_timeout =
+        kMinReplacementTimeout + 20 * election_timeout_ +
+        (has_long_timeout_ && !status.is_serving ? 4 * kMinFallbackElectionTimeout : 0s);
     // A member that has a leader may only be slow, and a cold start would be slower.
     const TimePoint leaderless_deadline = now - kMinStallTimeout - 5 * election_timeout_;
     status.is_stalled =
@@ -242,15 +350,19 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   // Runs on the node's thread, because the child is killed when the thread that forked it ends.
   Status StartProcess(const MemberStorage::PreparedMember& member) {
     const TimePoint now = loop_.GetTime();
-    // etcd cannot change it while it runs. A working member is never replaced to shorten it,
-    // because a failure of another controller during the rejoin would cost the quorum.
-    election_timeout_ =
-        std::clamp(kElectionTimeoutFactor * (member.sync_latency + gate_.GetRoundTripTime(now)),
-                   kMinElectionTimeout, kMaxElectionTimeout);
-    const MemberLaunch launch{.controller_index = self_index_,
-                              .directory = member.directory,
-                              .election_timeout = election_timeout_,
-                              .inherited_descriptor = storage_->lock_descriptor()};
+    member_start_time_ = now;
+    election_timeout_ = ComputeElectionTimeout(member.sync_latency, gate_.GetRoundTripTime(now));
+    // A controller of an earlier release starts no election. A first start has no version yet.
+    has_long_timeout_ =
+        loop_.GetClusterVersion() >= runtime::kClusterVersion5 ||
+        (gate_.report().phase() == gate::VOTER && gate_.generation().seed().revision() == 0);
+    const MemberLaunch launch{
+        .controller_index = self_index_,
+        .directory = member.directory,
+        .election_timeout = has_long_timeout_ && options_.addresses.size() > 1
+                                ? std::max(election_timeout_, kMinFallbackElectionTimeout)
+                                : election_timeout_,
+        .inherited_descriptor = storage_->lock_descriptor()};
     ASSIGN_OR_RETURN(process_, MemberProcess::Start(options_, launch));
     monitor_.emplace(
         std::make_unique<EtcdClient>(loop_.io_context(), options_.addresses[self_index_], tls_,
@@ -282,6 +394,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   transport::EventLoop& loop_;
   EtcdOptions options_;
   const std::optional<transport::TlsContext> tls_;
+  const transport::TlsContext peer_tls_;
   const uint32_t self_index_;
   const std::unique_ptr<MemberStorage> storage_;  // While a job runs, only that job uses it.
   BootstrapProtocol gate_;
@@ -291,10 +404,22 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   // Both are set, or neither.
   std::unique_ptr<MemberProcess> process_;
   std::optional<MemberMonitor> monitor_;
-  Duration election_timeout_{};
+  Duration election_timeout_{};  // For the last measured fsync. etcd's own may be longer.
+  bool has_long_timeout_ = false;
+  TimePoint member_start_time_ = kDistantPast;
   TimePoint check_time_ = kDistantPast;
   TimePoint stall_start_time_ = kDistantPast;
   TimePoint replaceable_start_time_ = kDistantPast;
+
+  uint32_t reachable_count_ = 0;
+  bool has_reset_failed_ = false;
+
+  ElectionTrigger trigger_;
+  std::optional<EtcdClient> campaign_client_;
+  std::optional<TimePoint> late_start_time_;  // Since when the reports have `awaits_transaction`.
+  TimePoint advance_time_ = kDistantPast;
+  std::optional<Duration> sync_latency_;
+  TimePoint next_sample_time_ = kDistantPast;  // kDistantFuture during a sample.
 
   // Advance runs after every event of the process, and skips the bootstrap protocol unless it is
   // due.
@@ -322,7 +447,14 @@ StatusOr<std::unique_ptr<EtcdConsensus>> EtcdConsensus::Create(transport::EventL
     SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
   }
   ASSIGN_OR_RETURN(auto storage, MemberStorage::Open(options.data_directory, options.cluster_id));
-  return std::make_unique<GatedEtcd>(loop, std::move(options), std::move(tls), std::move(storage));
+  std::optional<transport::TlsContext> peer_tls = tls;
+  if (!peer_tls) {
+    // The peer port is then on loopback, and has a self-signed certificate.
+    ASSIGN_OR_RETURN(peer_tls, transport::TlsContext::CreateClient({}));
+    SSL_CTX_set_verify(peer_tls->native_handle(), SSL_VERIFY_NONE, nullptr);
+  }
+  return std::make_unique<GatedEtcd>(loop, std::move(options), std::move(tls), *std::move(peer_tls),
+                                     std::move(storage));
 }
 
 }  // namespace neurocut::consensus

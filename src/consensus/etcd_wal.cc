@@ -83,7 +83,7 @@ WalEncoder StartWal(std::string_view cluster_id, const gate::Generation& generat
   encoder.AppendRecord(kInitialCrc, "");
   etcd::WalMetadata metadata;
   metadata.set_member_id(member_id);
-  metadata.set_cluster_id(HashBytes(cluster_id, generation.number()));
+  metadata.set_cluster_id(GetEtcdClusterId(cluster_id, generation.number()));
   encoder.AppendRecord(kMetadata, metadata.SerializeAsString());
   encoder.AppendRecord(kSnapshot, etcd::WalSnapshot().SerializeAsString());
   return encoder;

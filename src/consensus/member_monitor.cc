@@ -29,8 +29,8 @@ TimePoint MemberMonitor::Advance(TimePoint now) {
   const bool has_reconfiguration_work = gate_.IsReconfigurationLeader(now);
   if (!has_reconfiguration_work) status_.requests_cold_start = false;
   if (has_open_request_) return request_deadline_;
-  const bool is_busy =
-      !status_.is_serving || (has_reconfiguration_work && !status_.requests_cold_start);
+  const bool is_busy = !status_.is_serving || gate_.IsTransactionLate(now) ||
+                       (has_reconfiguration_work && !status_.requests_cold_start);
   const TimePoint poll_time = reply_time_ + (is_busy ? kBusyPollInterval : kIdlePollInterval);
   if (now < poll_time) return poll_time;
   Send(EtcdRequest::EncodeStatus(), [this](const EtcdReply& reply) { HandleStatus(reply); });
@@ -55,6 +55,8 @@ void MemberMonitor::Send(const EtcdRequest& request, Continuation on_success) {
 
 void MemberMonitor::HandleStatus(const EtcdReply& reply) {
   status_.is_voter = !reply.is_learner;
+  status_.term = reply.term;
+  status_.leader_id = reply.leader_id;
   status_.leader_term = reply.leader_id == client_->member_id() ? reply.term : 0;
   leader_loss_time_ =
       reply.leader_id == 0 ? std::min(leader_loss_time_, reply_time_) : kDistantFuture;

@@ -34,6 +34,8 @@ class MemberProcess {
   // Kills the process and blocks until it is gone.
   ~MemberProcess();
 
+  // 0 once CheckRunning has failed.
+  pid_t pid() const { return pid_; }
   // Sends SIGKILL and does not wait.
   void Kill() const;
 

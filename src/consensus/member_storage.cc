@@ -230,7 +230,7 @@ StatusOr<MemberStorage::PreparedMember> MemberStorage::ReplaceMember(
   const std::string wal = learner_id ? EncodeLearnerWal(cluster_id_, generation, *learner_id)
                                      : EncodeFounderWal(cluster_id_, generation, controller_index);
   RETURN_IF_ERROR(WriteFirstWalFile(wal_path, wal));
-  ASSIGN_OR_RETURN(member.sync_latency, MeasureSyncLatency());
+  ASSIGN_OR_RETURN(member.sync_latency, MeasureSyncLatency(kSyncSampleCount));
   RETURN_IF_ERROR(StoreState(state));
   first_read_error_time_ = kDistantFuture;
   RETURN_IF_ERROR(RemoveUnusedMembers());
@@ -248,10 +248,10 @@ Status MemberStorage::RemoveUnusedMembers() {
   return OkStatus();
 }
 
-StatusOr<Duration> MemberStorage::MeasureSyncLatency() {
+StatusOr<Duration> MemberStorage::MeasureSyncLatency(int sample_count) {
   ASSIGN_OR_RETURN(const auto file, directory_->CreateFile(kTemporaryFileName));
   Duration lowest = Duration::max();
-  for (int sample = 0; sample < kSyncSampleCount; ++sample) {
+  for (int sample = 0; sample < sample_count; ++sample) {
     const TimePoint start_time = BootClock::now();
     RETURN_IF_ERROR(file->Append("\n"));
     RETURN_IF_ERROR(file->Sync());

@@ -40,6 +40,9 @@ class MemberStorage {
                                          std::optional<uint64_t> learner_id = std::nullopt,
                                          uint64_t member_nonce = 0);
 
+  // The lowest of `sample_count` samples. Unlike the other calls, it may run beside a member.
+  StatusOr<Duration> MeasureSyncLatency(int sample_count);
+
   const Status& damage() const { return damage_; }
   // The member process inherits it, so that the directory stays locked until that process is gone.
   int lock_descriptor() const { return lock_descriptor_; }
@@ -55,7 +58,6 @@ class MemberStorage {
   Status RemoveUnreadableState();
   Status StoreState(const gate::StateFile& state);
   Status RemoveUnusedMembers();
-  StatusOr<Duration> MeasureSyncLatency();
 
   std::filesystem::path path_;
   std::string cluster_id_;

@@ -24,6 +24,10 @@ inline std::string GetRegisterKey(uint64_t generation_number) {
   return fmt::format("register/{}", generation_number);
 }
 
+inline uint64_t GetEtcdClusterId(std::string_view cluster_id, uint64_t generation_number) {
+  return HashBytes(cluster_id, generation_number);
+}
+
 // The member id of an initial voter.
 inline uint64_t GetFounderId(uint64_t generation_number, uint32_t controller_index) {
   return CombineHashes(generation_number, controller_index);

@@ -12,6 +12,8 @@ constexpr int kMaxAttemptCount = 4;
 constexpr Duration kRequestTimeout = 10s;
 // The delay after an attempt that failed at once. It keeps a caller that retries from spinning.
 constexpr Duration kRetryDelay = 10ms;
+// A caller that still needs a failed operation repeats it within this time.
+constexpr Duration kMaxRepetitionDelay = 100ms;
 
 }  // namespace
 
@@ -20,6 +22,8 @@ void RegisterClient::CompareAndSwap(int64_t expected_revision, std::string bytes
                         failed_write_->bytes == bytes;
   const uint64_t operation_id = is_retry ? failed_write_->operation_id : next_operation_id_++;
   failed_write_.reset();
+  const TimePoint now = BootClock::now();
+  wait_start_time_ = std::min(GetWaitStartTime(now), now);
   Operation& operation = operations_[operation_id] = {.expected_revision = expected_revision,
                                                       .bytes = std::move(bytes),
                                                       .on_done = std::move(on_done)};
@@ -29,7 +33,12 @@ void RegisterClient::CompareAndSwap(int64_t expected_revision, std::string bytes
                                 operation.bytes.size(), kMaxValueBytes);
     return;
   }
-  StartAttempt(operation_id, operation, BootClock::now());
+  StartAttempt(operation_id, operation, now);
+}
+
+TimePoint RegisterClient::GetWaitStartTime(TimePoint now) const {
+  return operations_.empty() && now > last_failure_time_ + kMaxRepetitionDelay ? kDistantFuture
+                                                                               : wait_start_time_;
 }
 
 void RegisterClient::SetMembers(const gate::Generation& generation,
@@ -73,6 +82,7 @@ TimePoint RegisterClient::Advance(TimePoint now) {
       if (operation.expected_revision != kImpossibleRevision) {
         failed_write_ = {operation_id, operation.expected_revision, std::move(operation.bytes)};
       }
+      last_failure_time_ = now;
       Complete(operation_id, AddContext(operation.error, "etcd"));
     }
   }
@@ -106,6 +116,8 @@ void RegisterClient::StartAttempt(uint64_t operation_id, Operation& operation, T
              [this, operation_id, member_id = selected_id_, now](StatusOr<EtcdReply> reply) {
                if (reply.ok()) {
                  latencies_[latency_count_++ % latencies_.size()] = BootClock::now() - now;
+                 wait_start_time_ = BootClock::now();
+                 last_failure_time_ = kDistantPast;
                }
                HandleReply(operation_id, member_id, std::move(reply));
              });
@@ -155,7 +167,7 @@ void RegisterClient::SelectNextMember() {
 
 // The minimum rises only when all recent attempts were slow, and falls with the first fast one.
 Duration RegisterClient::GetAttemptTimeout() const {
-  return std::max(kMinAttemptTimeout, 2 * std::ranges::min(latencies_));
+  return std::max({kMinAttemptTimeout, min_latency_, 2 * std::ranges::min(latencies_)});
 }
 
 }  // namespace neurocut::consensus

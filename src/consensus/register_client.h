@@ -37,6 +37,13 @@ class RegisterClient : public runtime::ConsensusRegister {
   // All `members` belong to `generation`.
   void SetMembers(const gate::Generation& generation, const std::vector<ServingMember>& members);
 
+  // No attempt times out sooner. Before the first reply from disks that have
+  // become slow, quick attempts would otherwise displace the open ones.
+  void set_min_latency(Duration latency) { min_latency_ = latency; }
+
+  // Since when operations have been open in close succession without any reply, or kDistantFuture.
+  TimePoint GetWaitStartTime(TimePoint now) const;
+
   // Handles timeouts, and returns the time of the next one.
   TimePoint Advance(TimePoint now);
 
@@ -76,12 +83,15 @@ class RegisterClient : public runtime::ConsensusRegister {
 
   std::map<uint64_t, Operation> operations_;
   uint64_t next_operation_id_ = 0;
+  TimePoint wait_start_time_ = kDistantFuture;
+  TimePoint last_failure_time_ = kDistantPast;
   // If the next call repeats it, that call inherits its id and so its open attempts. Otherwise no
   // write would succeed while replies take longer than an operation's timeout.
   std::optional<FailedWrite> failed_write_;
   // Of the latest successful attempts, including those that had timed out.
   std::array<Duration, 4> latencies_{};
   size_t latency_count_ = 0;
+  Duration min_latency_{};
 };
 
 }  // namespace neurocut::consensus

@@ -1,10 +1,8 @@
 """Faults after which service, checkpoints or exports stop."""
 
 import signal
-import time
 
 import pytest
-from harness.namespaces import NamespaceCluster
 from harness.processes import wait_until
 from harness.workload import make_batch
 from known_issue import (
@@ -35,23 +33,3 @@ def test_restarted_controller_of_a_bare_majority_restores_service(
         poll_condition(lambda: is_scoring(gateway), 20),
         "a majority of the controllers has run for 20 s with intact disks, and no score is served",
     )
-
-
-@pytest.mark.manual
-def test_scores_return_soon_after_a_cut_between_the_last_two_controllers(configure_cluster):
-    """About one cut in 18 shows the delay, and most do on overloaded cores."""
-    cluster = configure_cluster(NamespaceCluster)
-    cluster.start()
-    cluster.kill_nodes("controller-1")
-    gateway = cluster.get_gateway()
-    for cut_seconds in [*range(17, 29)] * 6:
-        gateway.train_batch(make_batch(cut_seconds))
-        time.sleep(3)
-        with cluster.drop_packets(
-            {"controller-0": ["controller-2"], "controller-2": ["controller-0"]}
-        ):
-            time.sleep(cut_seconds)
-        check_promise(
-            poll_condition(lambda: is_scoring(gateway), 5),
-            f"no score within 5 s after a cut of {cut_seconds} s",
-        )

@@ -350,48 +350,49 @@ def test_disk_that_recovers_as_another_controller_fails_costs_no_quorum(create_s
         check_training(cluster)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=TimeoutError,
-    reason="a member keeps its election timeout, and a replacement would risk the quorum",
-)
-def test_members_shorten_their_election_timeout_after_slow_disks_recover(create_scenario):
+def test_failover_does_not_wait_for_the_election_timeout_of_etcd(create_scenario):
     cluster = start_cluster_of(create_scenario, FaultCluster, 3)
     with restart_member_on_slow_disk(cluster, "controller-2"):
-        long_timeout_ms = get_election_timeout_ms(cluster, "controller-2")
-    assert long_timeout_ms >= 1000
-    wait_for_commits(cluster, 50)
-    cluster.wait_until_healthy()
-    check_training(cluster)
-    if get_election_timeout_ms(cluster, "controller-2") >= long_timeout_ms:
-        raise TimeoutError(f"the election timeout is still {long_timeout_ms} ms after 5 s")
-
-
-def test_restart_shortens_the_election_timeout_after_a_slow_disk_recovers(create_scenario):
-    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
-    with restart_member_on_slow_disk(cluster, "controller-2"):
-        long_timeout_ms = get_election_timeout_ms(cluster, "controller-2")
-    cluster.wait_until_healthy()
-    restart_node(cluster, "controller-2")
-    cluster.wait_until_healthy()
-    assert get_election_timeout_ms(cluster, "controller-2") < long_timeout_ms
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=TimeoutError,
-    reason="members with a longer election timeout take dozens of slow fsyncs to start",
-)
-def test_commits_go_on_when_every_fsync_becomes_slow(create_scenario):
-    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+        pass
     names = cluster.list_names("controller")
+    timeout_seconds = min(get_election_timeout_ms(cluster, name) for name in names) / 1000
+    assert timeout_seconds >= 2
+    failover_seconds = []
+    for name in names * 2:
+        cluster.wait_until_healthy()
+        election_count, start_time = cluster.count_log_lines("starts an election"), time.monotonic()
+        with cluster.pause_processes(cluster.list_pids(name)[1:]):
+            wait_for_commits(cluster, 2)
+        if cluster.count_log_lines("starts an election") > election_count:
+            failover_seconds.append(time.monotonic() - start_time)
+    assert min(failover_seconds) < timeout_seconds
+
+
+def test_end_of_a_cut_resets_the_connections_of_etcd(create_scenario):
+    cluster = start_cluster_of(create_scenario, NamespaceCluster, 3)
+    cluster.kill_nodes("controller-1")
+    earlier_count = cluster.count_log_lines("connections that were in TCP backoff")
+    # TCP retransmits after about 6.5 s, and next after 13 s.
+    with break_link(cluster, "controller-0", "controller-2"):
+        time.sleep(7)
+    wait_until(
+        lambda: cluster.count_log_lines("connections that were in TCP backoff") > earlier_count,
+        "a controller resets connections",
+    )
+    check_training(cluster)
+
+
+def test_commits_go_on_when_every_fsync_becomes_slow(create_scenario):
+    """A cold start on such disks takes over 30 s."""
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    cluster.wait_until_healthy()
+    names = cluster.list_names("controller")
+    start_count = cluster.count_log_lines("etcd: starting in generation")
     with inject_into_calls(cluster, names, "fsync,fdatasync:delay_enter=500ms"):
-        # The raft leader may outlast the slow disks for a while, but no successor can be elected.
+        # The raft leader may outlast the slow disks, so each member is paused.
         for name in names:
             with cluster.pause_processes(cluster.list_pids(name)[1:], min_seconds=2):
                 pass
         for sequence in range(1, 10):
-            start_time = time.monotonic()
             cluster.get_gateway().train_batch(make_batch(sequence))
-            if time.monotonic() - start_time > 10:
-                raise TimeoutError("no batch was acknowledged for 10 s")
+    assert cluster.count_log_lines("etcd: starting in generation") == start_count
