@@ -12,6 +12,8 @@ namespace {
 // scores of two in a row take the first share of the latency target, and holds them at the second.
 constexpr double kMaxParseShare = 0.2;
 constexpr double kTargetParseShare = 0.07;
+// A burst after idle time may take this further share.
+constexpr double kMaxIdleCreditShare = 0.4;
 // A thread that is 80% busy needs this multiple of a stall's duration to catch up. It gets that
 // much from half of its capacity on, and less in proportion below.
 constexpr double kMaxGraceFactor = 4;
@@ -43,14 +45,18 @@ bool ParseLimiter::AdmitScore(TimePoint now, uint64_t connection_id, size_t body
   Iteration& iteration = GetIteration();
   const std::optional<TimePoint> parse_start_time = std::exchange(iteration.parse_start_time, {});
   if (std::exchange(iteration.connection_id, connection_id) == connection_id) {
-    iteration.parse_duration += now - parse_start_time.value_or(now);
+    const Duration duration = now - parse_start_time.value_or(now);
+    iteration.parse_duration += duration;
+    if (iteration.is_over_limit) idle_credit_ -= duration;
   } else {
     iteration.read_bytes = 0;
   }
   const bool starts_limit =
       now > grace_end_time_ &&
       std::min(iteration.parse_duration, last_parse_duration_) > latency_target_ * kMaxParseShare;
-  if ((starts_limit || now < limit_end_time_) && iteration.read_bytes > read_limit_bytes_) {
+  iteration.is_over_limit =
+      (starts_limit || now < limit_end_time_) && iteration.read_bytes > read_limit_bytes_;
+  if (iteration.is_over_limit && idle_credit_ <= 0s) {
     limit_end_time_ = now + latency_target_;
     return false;
   }
@@ -73,6 +79,9 @@ void ParseLimiter::FinishIteration(TimePoint now, Duration cpu_time) {
     const auto grace = std::chrono::round<Duration>(grace_factor * (duration - busy_duration));
     grace_end_time_ = std::min(std::max(grace_end_time_, now) + grace, now + kMaxGraceDuration);
   }
+  idle_credit_ = std::min(
+      std::max<Duration>(idle_credit_, 0s) + std::max<Duration>(duration - busy_duration, 0s),
+      std::chrono::round<Duration>(latency_target_ * kMaxIdleCreditShare));
   busy_share_ =
       (busy_share_ * ToSeconds(kBusyWindow) + ToSeconds(std::min(busy_duration, duration))) /
       ToSeconds(kBusyWindow + duration);

@@ -14,7 +14,8 @@ namespace neurocut::api {
 //
 // An iteration of the thread's event loop reads each connection once, so iterations grow with that
 // queue. The limiter then bounds the body bytes that are parsed from one read, equally for all
-// connections. The first score of a read is always parsed.
+// connections. The first score of a read is always parsed. Time in which the thread was idle pays
+// for scores beyond that bound, since the bursts of clients on a timer form no standing queue.
 //
 // Training gets a fixed part of each iteration, and its other bodies go to the background parser.
 class ParseLimiter {
@@ -35,7 +36,8 @@ class ParseLimiter {
     uint64_t connection_id = 0;                 // Of the present read.
     size_t read_bytes = 0;                      // Of its admitted bodies.
     size_t max_read_bytes = 0;
-    Duration parse_duration{};  // Without the last score of each read.
+    bool is_over_limit = false;  // The last score was.
+    Duration parse_duration{};   // Without the last score of each read.
     size_t training_bytes = 0;
   };
 
@@ -47,6 +49,7 @@ class ParseLimiter {
   size_t read_limit_bytes_ = 0;
   TimePoint limit_end_time_ = kDistantPast;  // Each refusal postpones it.
   Duration last_parse_duration_{};
+  Duration idle_credit_{};
   TimePoint finish_time_ = kDistantPast;  // Of the last iteration.
   Duration finish_cpu_time_{};
   double busy_share_ = 0;                    // Of the thread's recent time.

@@ -45,6 +45,30 @@ class ParseLimiterTest : public testing::Test {
     return result;
   }
 
+  // Eight connections send `score_count` costly scores together every 40 ms. A burst takes
+  // `iteration_count` iterations.
+  Result RunTimerFor(Duration duration, int score_count, int iteration_count) {
+    constexpr int kConnectionCount = 8;
+    Result result;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      const TimePoint burst_time = now_;
+      for (int index = 0; index < kConnectionCount; ++index) {
+        for (int count = 0; count < score_count / kConnectionCount; ++count) {
+          const bool is_admitted = limiter_.AdmitScore(now_, index, /*body_bytes=*/800);
+          now_ += is_admitted ? 70us : 10us;
+          cpu_time_ += is_admitted ? 70us : 10us;
+          result.admitted_rate += is_admitted ? 1 / ToSeconds(duration) : 0;
+          result.refused_count += is_admitted ? 0 : 1;
+        }
+        if ((index + 1) % (kConnectionCount / iteration_count) == 0) {
+          limiter_.FinishIteration(now_, cpu_time_);
+        }
+      }
+      now_ = std::max(now_, burst_time + 40ms);
+    }
+    return result;
+  }
+
   static constexpr int kHeavyConnectionCount = 64;
 
   TimePoint now_{1000s};
@@ -76,6 +100,16 @@ TEST_F(ParseLimiterTest, OverloadOfAnIdleThreadIsLimitedAtOnce) {
     }
     std::ranges::fill(send_times_, now_);
     EXPECT_GT(RunFor(100ms, 210'000).refused_count, 0) << ToSeconds(gap);
+  }
+}
+
+TEST_F(ParseLimiterTest, ClientsOnATimerGetTheIdleTimeAndRecoverFromAnOverload) {
+  for (const int iteration_count : {1, 2}) {
+    const Result overload = RunTimerFor(20s, 720, iteration_count);
+    EXPECT_GT(overload.refused_count, 0);
+    EXPECT_GT(overload.admitted_rate, 240 / 0.04) << iteration_count;
+    RunTimerFor(200ms, 240, iteration_count);
+    EXPECT_EQ(RunTimerFor(5s, 240, iteration_count).refused_count, 0) << iteration_count;
   }
 }
 
