@@ -14,6 +14,7 @@
 #include "api/http_server.h"
 #include "api/inference/inference.h"
 #include "api/parse_limiter.h"
+#include "api/read_queue_limiter.h"
 #include "api/reply_inbox.h"
 #include "api/resend_limiter.h"
 #include "api/shared_query.h"
@@ -70,6 +71,9 @@ struct ThreadContext {
   // Calls the function on this thread, at the given time or later.
   std::move_only_function<void(TimePoint, std::move_only_function<void()>)> run_at =
       [](TimePoint, std::move_only_function<void()> callback) { callback(); };
+  // On the service's event loop, the servers' replies for each hop wait behind the clients too.
+  ReadQueueLimiter read_queue_limiter{server.options.limits.score_latency_target * 4 /
+                                      (server.options.io_context == nullptr ? 5 : 20)};
   ResendLimiter resend_limiter;
   BodyParser parser{server.options.settings, server.options.model_name, server.traffic.get()};
   // By ticket. A ticket is never reused, and a reply whose ticket was erased is dropped.

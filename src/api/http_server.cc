@@ -27,6 +27,9 @@ using ErrorCode = boost::system::error_code;
 constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr int kMaxAcceptsPerEvent = 64;
 constexpr Duration kDrainCheckInterval = 10ms;
+// Of the queue of readable connections. A thread that is mostly idle has none, and saves the timer.
+constexpr Duration kSampleInterval = 2ms;
+constexpr double kMinSampledBusyShare = 0.3;
 
 Duration GetThreadCpuTime() {
   timespec time{};
@@ -70,6 +73,7 @@ class Worker {
                   [this] {
                     asio::post(io_context_, [this] {
                       context_.parse_limiter.FinishIteration(BootClock::now(), GetThreadCpuTime());
+                      SampleReadQueue();
                     });
                   }},
                  std::bind_front(&Worker::RunAt, this)},
@@ -133,6 +137,21 @@ class Worker {
     timer->async_wait([timer, callback = std::move(callback)](ErrorCode) mutable { callback(); });
   }
 
+  // An expired timer waits in the same queue of the kernel as a readable connection.
+  void SampleReadQueue() {
+    if (context_.parse_limiter.busy_share() < kMinSampledBusyShare ||
+        std::exchange(is_sampling_, true)) {
+      return;
+    }
+    const TimePoint due_time = BootClock::now() + kSampleInterval;
+    RunAt(due_time, [this, due_time] {
+      is_sampling_ = false;
+      const TimePoint now = BootClock::now();
+      context_.read_queue_limiter.AddSample(now, now - due_time,
+                                            context_.parse_limiter.IsInGracePeriod(now));
+    });
+  }
+
   void SubmitQueuedScores() {
     // queued_scores_ keeps its capacity.
     context_.server.service.SubmitScores(
@@ -177,6 +196,7 @@ class Worker {
   asio::steady_timer expiry_timer_{io_context_};
   ThreadContext context_;
   std::vector<runtime::ScoreCall> queued_scores_;
+  bool is_sampling_ = false;
   BackgroundParser background_parser_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<ClientConnection>> sessions_;
   uint64_t last_session_id_ = 0;

@@ -48,7 +48,7 @@ bool ParseLimiter::AdmitScore(TimePoint now, uint64_t connection_id, size_t body
     iteration.read_bytes = 0;
   }
   const bool starts_limit =
-      now > grace_end_time_ &&
+      !IsInGracePeriod(now) &&
       std::min(iteration.parse_duration, last_parse_duration_) > latency_target_ * kMaxParseShare;
   if ((starts_limit || now < limit_end_time_) && iteration.read_bytes > read_limit_bytes_) {
     limit_end_time_ = now + latency_target_;

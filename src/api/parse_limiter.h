@@ -29,6 +29,11 @@ class ParseLimiter {
   // `cpu_time` is the total of the calling thread.
   void FinishIteration(TimePoint now, Duration cpu_time);
 
+  // The share of its recent time for which the thread has run.
+  double busy_share() const { return busy_share_; }
+  // Whether the thread may still be catching up after a stall.
+  bool IsInGracePeriod(TimePoint now) const { return now <= grace_end_time_; }
+
  private:
   struct Iteration {
     std::optional<TimePoint> parse_start_time;  // Of the last score, if it was admitted.

@@ -123,10 +123,11 @@ PendingRequest& RequestPipeline::AddRequest(Operation operation) {
 }
 
 void RequestPipeline::StartRows(BodyType type, std::string& body, std::string_view header_length) {
+  const auto connection_id = reinterpret_cast<uintptr_t>(&session_);
   if (PendingRequest& request = requests_.back();
       IsScore(request.operation) &&
-      !thread_.parse_limiter.AdmitScore(request.received_at, reinterpret_cast<uintptr_t>(&session_),
-                                        body.size())) {
+      !(thread_.parse_limiter.AdmitScore(request.received_at, connection_id, body.size()) &&
+        thread_.read_queue_limiter.AdmitScore(request.received_at, connection_id))) {
     request.reply = absl::ResourceExhaustedError("the gateway cannot parse all scores in time");
     return;
   }

@@ -379,8 +379,10 @@ bool HasManyPartitions(const NodeContext& context) {
 // partitions, HTTP adds little to the event loop's work, and the network stack needs the other
 // cores of a small machine. On a shared host, an HTTP thread uses the cores that others leave idle.
 bool ServesClientsOnEventLoop(const NodeContext& context) {
-  return context.thread_count <= (HasManyPartitions(context) ? 3 : 1) &&
-         CountHostNodes(context.config, context.node) == 1;
+  // The other nodes of a local cluster have another address of the same machine.
+  const bool has_own_host =
+      CountHostNodes(context.config, context.node) == 1 && context.node.host != "127.0.0.1";
+  return context.thread_count <= (HasManyPartitions(context) ? 3 : 1) && has_own_host;
 }
 
 // A pass over many partitions wakes its gateway dozens of times, and a virtual machine's idle core
