@@ -381,7 +381,7 @@ bool HasManyPartitions(const NodeContext& context) {
 bool ServesClientsOnEventLoop(const NodeContext& context) {
   // The other nodes of a local cluster have another address of the same machine.
   const bool has_own_host =
-      CountHostNodes(context.config, context.node) == 1 && context.node.host != "127.0.0.1";
+      CountHostNodes(context.config, context.node) == 1 && getenv("SHARED") != nullptr;
   return context.thread_count <= (HasManyPartitions(context) ? 3 : 1) && has_own_host;
 }
 
