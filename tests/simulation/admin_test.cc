@@ -241,8 +241,7 @@ TEST(AdminTest, RollbackDoesNotWaitForASlowServer) {
   RunScenario(MakeOptionsWithoutSpareMemory(3), scenario, 2, MakeSmallModel);
 }
 
-// It asserts the violation; see journal/bug-failing-server-blocks-large-rollback.md.
-TEST(AdminTest, KnownIssueRollbackWaitsForTheOnlySpareServer) {
+TEST(AdminTest, TrainingGoesOnWhileARollbackWaitsForTheOnlySpareServer) {
   const auto scenario = [](Simulation& run) {
     AdminClient admin(run);
     const wire::Record snapshot = CreateSnapshot(run, admin);
@@ -252,11 +251,21 @@ TEST(AdminTest, KnownIssueRollbackWaitsForTheOnlySpareServer) {
       return receiver != slow_server || !message.desired_state().sync().is_restoring() ||
              run.scheduler.now() > end_time;
     });
+    run.clients.TakeCounters();
+    std::vector<uint64_t> acknowledged_counts;
+    for (Duration delay = 4s; delay < 20s; delay += 2s) {
+      run.scheduler.Schedule(delay, [&] {
+        acknowledged_counts.push_back(run.clients.counters().acknowledged_batch_count);
+      });
+    }
     admin.Commit(MakeRollback(snapshot.version()));
     run.cluster.set_interceptor(nullptr);
     EXPECT_GT(run.scheduler.now(), end_time);
+    EXPECT_EQ(std::ranges::adjacent_find(acknowledged_counts), acknowledged_counts.end());
+    run.ExpectProgress();
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
   };
-  RunScenario(MakeOptionsWithoutSpareMemory(2), scenario, 1, MakeSmallModel);
+  RunScenario(MakeOptionsWithoutSpareMemory(2), scenario, 2, MakeSmallModel);
 }
 
 TEST(AdminTest, RollbackIsRefusedIfTheOnlySpareServerKeepsRestarting) {
