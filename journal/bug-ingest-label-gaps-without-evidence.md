@@ -17,5 +17,5 @@ A stream without applied offsets needs its `--assume new` at each start.
 
 - A feed with too little history has no rate, and one that stalls after 90% of the predicted labels sends what a finished backlog of that size sends.
 - A malformed label without an id names no row. `ingest` can only stop, or drop every payment of the last delay. Stopping is the default. With a dead-letter topic it would halt training at each unmatched chargeback,
-  and the operator could do no more than skip it.
+  and the operator could do no more than skip it. [It now stops all the same](bug-ingest-label-without-id.md), since a stop loses nothing.
 - A damaged label without a readable time may be newer than a valid one that follows it, so its row stays a dead letter.

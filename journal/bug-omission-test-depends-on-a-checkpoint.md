@@ -10,8 +10,7 @@ That was the known issue of wrong gradients that stay, which had only been found
 **Fix.** A server that finds an error after unchecked training creates `checkpoints/unverified-steps`, before any repair. It removes the file once the repair or a replay has cleared those steps. A process that starts with the file
 asks for the replay again. The test has its original timing back.
 
-Committing the suspicion would also survive the loss of that disk. It was not built: a group without an intact server commits nothing before its replay, which is the case of this test.
-`KnownIssueLossOfTheCorruptServersDiskKeepsWrongGradients` shows what remains.
+Committing the suspicion would also survive the loss of that disk. That [came later](bug-lost-disk-keeps-wrong-gradients.md).
 
 **Test.** `PowerFailureDuringTheReplayKeepsNoWrongGradients`.
 

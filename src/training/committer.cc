@@ -95,8 +95,12 @@ void Committer::Commit(wire::Record record, const AttemptDriver* attempt) {
   }
   record.set_coordinator(parts_.environment.self().value());
   // A joiner holds no state until the attempt's result.
-  record.set_view(
-      (has_new_state ? parts_.replicas.GetNextView() : parts_.replicas.GetScoringView()).bytes());
+  if (has_new_state) {
+    record.set_view(parts_.replicas.GetNextView().bytes());
+  } else if (parts_.replicas.is_every_partition_covered()) {
+    record.set_view(parts_.replicas.GetScoringView().bytes());
+  }
+  record.set_has_unverified_steps(parts_.recovery.has_unverified_steps());
   record.clear_format_1_roster();
   wire::RollbackCandidates& candidates = *record.mutable_rollback_candidates();
   candidates.set_initial_version(parts_.initial_version.value());

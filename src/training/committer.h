@@ -6,6 +6,7 @@
 #include "replication/election.h"
 #include "training/administrator.h"
 #include "training/attempt_driver.h"
+#include "training/recovery.h"
 #include "training/reporter.h"
 #include "training/step_sizer.h"
 
@@ -27,6 +28,7 @@ class Committer {
     BatchQueue& batches;
     Administrator& admin;
     Reporter& reporter;
+    const Recovery& recovery;
     Version initial_version;
   };
 

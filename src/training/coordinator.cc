@@ -39,7 +39,7 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
                       admin_),
       reporter_(environment, replicas_, checkpoints_, recovery_, peers, reports_, log),
       committer_({environment, log, election, peers, sizer_, replicas_, checkpoints_, queue_,
-                  admin_, reporter_, settings.initial_version}),
+                  admin_, reporter_, recovery_, settings.initial_version}),
       attempts_(
           {environment, settings, roles_, queue_, replicas_, failure_classifier_, committer_}),
       step_(environment, log, queue_, attempts_),
@@ -47,6 +47,7 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
           {environment, replicas_, queue_, sizer_, failure_classifier_, attempts_, step_}) {
   if (const wire::Record* head = committer_.FindHead()) {
     replicas_.Reset(head->state(), runtime::ServerSet(head->view()));
+    if (head->has_unverified_steps()) recovery_.InheritUnverifiedSteps();
     sizer_.ResumeFrom(head->step_row_limit());
     checkpoints_.ResumeAbsences(log, reports_);
     const uint64_t target_version = head->rollback_candidates().checkpoint_target_version();
@@ -180,6 +181,14 @@ void Coordinator::HandleNewHead() {
 }
 
 TimePoint Coordinator::AdvanceMode() {
+  if (recovery_.NeedsUnverifiedRecord(committer_.head())) {
+    EnterMode<WaitingMode>();
+    if (!committer_.MayCommit()) return kDistantFuture;
+    step_.Withdraw();
+    committer_.Commit(committer_.MakeNextRecord());
+    next_supervision_time_ = kDistantPast;
+    return kDistantFuture;
+  }
   const bool has_ready_rollback = admin_.FindReadyRollback() != nullptr;
   if (!replicas_.is_every_partition_covered() || recovery_.is_restoring() ||
       (recovery_.is_rolling_back() && !has_ready_rollback)) {

@@ -51,6 +51,7 @@ void Recovery::UpdateUnverifiedSteps() {
 
 bool Recovery::Supervise(const wire::Record& head) {
   UpdateUnverifiedSteps();
+  if (NeedsUnverifiedRecord(head)) return false;
   if (has_partial_replay_diverged_) return StartRestore(head);
   const std::vector<PartitionId> uncovered = replicas_.ListUncoveredPartitions();
   if (uncovered.empty()) {

@@ -45,6 +45,14 @@ class Recovery {
   bool is_rolling_back() const { return is_rolling_back_; }
   // Whether the replay has ended, but lacks a batch whose omission is not accepted.
   bool is_blocked() const { return !omission_error_.empty(); }
+  // Whether a server has trained with corrupt memory, and no replay has checked those steps yet.
+  bool has_unverified_steps() const { return !unverified_steps_ids_.empty(); }
+  // Whether a record must state that before the replay starts. That server may lose its disk.
+  bool NeedsUnverifiedRecord(const wire::Record& head) const {
+    return has_unverified_steps() && !is_active() && !head.has_unverified_steps();
+  }
+  // For a new coordinator whose head has_unverified_steps.
+  void InheritUnverifiedSteps() { unverified_steps_ids_[environment_.self()] = 1; }
   // What the cluster is waiting for, if anything.
   const std::string& detail() const { return is_blocked() ? omission_error_ : detail_; }
 
@@ -133,7 +141,8 @@ class Recovery {
   std::vector<LoggedBatch> rejected_batches_;
   std::string omission_error_;  // It stays set while a server is out of the view.
   // The servers' ScrubStatus.unverified_steps_id: those that need a replay, those of them that
-  // the present replay started with, and those that a replay has verified.
+  // the present replay started with, and those that a replay has verified. The coordinator's own
+  // id stands for an unknown server.
   std::map<NodeId, uint64_t> unverified_steps_ids_;
   std::map<NodeId, uint64_t> replayed_steps_ids_;
   std::map<NodeId, uint64_t> verified_steps_ids_;

@@ -1,5 +1,4 @@
 // Bits of a server's memory flip.
-#include "tests/simulation/known_issue.h"
 #include "tests/simulation/unchecked_run.h"
 
 namespace neurocut::simulation {
@@ -183,21 +182,33 @@ TEST(MemoryCorruptionTest, PowerFailureDuringTheReplayKeepsNoWrongGradients) {
   }
 }
 
-// Only that disk and the coordinator's memory have the evidence.
-TEST(MemoryCorruptionTest, KnownIssueLossOfTheCorruptServersDiskKeepsWrongGradients) {
-  ExpectKnownViolation(
-      0,
-      [](uint64_t seed) {
-        UncheckedRun run(seed, MakeSmallDenseModel(seed),
-                         {.partition_count = 1, .checkpoint_interval = 20ms});
-        const NodeId server = StartReplayOfWrongStep(run);
-        run.KillAllNodes();
-        run.cluster.GetMachine(server).disk.RestoreImage({});
-        run.cluster.set_interceptor(nullptr);
-        run.scheduler.RunFor(20s);
-        return !run.HasReferenceDigest();
-      },
-      4);
+TEST(MemoryCorruptionTest, LossOfTheCorruptServersDiskKeepsNoWrongGradients) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(seed);
+    UncheckedRun run(seed, MakeSmallDenseModel(seed),
+                     {.partition_count = 1, .checkpoint_interval = 20ms});
+    const NodeId server = StartReplayOfWrongStep(run);
+    run.KillAllNodes();
+    run.cluster.GetMachine(server).disk.RestoreImage({});
+    run.cluster.set_interceptor(nullptr);
+    run.scheduler.RunFor(20s);
+    EXPECT_TRUE(run.HasReferenceDigest());
+    EXPECT_FALSE(run.cluster.decision().record().has_unverified_steps());
+    EXPECT_EQ(run.scheduler.failure(), "");
+  }
+}
+
+// No step can commit in such a group, but the record of the suspicion must.
+TEST(MemoryCorruptionTest, SuspicionOfASoleReplicaIsCommittedBeforeTheReplay) {
+  UncheckedRun run(0, MakeSmallDenseModel(0),
+                   {.partition_count = 1, .replica_count = 1, .checkpoint_interval = 20ms});
+  StartReplayOfWrongStep(run);
+  EXPECT_TRUE(run.cluster.decision().record().has_unverified_steps());
+  run.cluster.set_interceptor(nullptr);
+  run.scheduler.RunFor(20s);
+  EXPECT_TRUE(run.HasReferenceDigest());
+  EXPECT_FALSE(run.cluster.decision().record().has_unverified_steps());
+  EXPECT_EQ(run.scheduler.failure(), "");
 }
 
 class PausedTrainerTest : public testing::TestWithParam<uint64_t> {};
