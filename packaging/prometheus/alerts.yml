@@ -213,13 +213,20 @@ groups:
         annotations:
           summary: The model has learned more consecutive {{ $labels.label }} rows than its limit, so scores are biased.
 
+      # The rules above see only applied rows. A stream stops at its first refusal.
+      - alert: NeurocutLabelsRefused
+        expr: sum by (job) (increase(neurocut_http_responses_total{code="label_run_exceeded"}[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Batches are refused for their labels, so a feed is not learned. Run `neurocut guards show`.
+
       - alert: NeurocutFeedLimitReached
         expr: |
           max by (job) (max_over_time(neurocut_feed_backlog[10m])) > 0
             or max by (job) (delta(neurocut_feed_discounted_rows[10m])) > 100
         labels: {severity: warning}
         annotations:
-          summary: Batches of mostly one label are refused, or before cluster version 5 get a lower weight. Run `neurocut guards show`.
+          summary: Batches of mostly one label were learned, or before cluster version 5 got a lower weight. Run `neurocut guards show`.
 
       - alert: NeurocutRequiredFieldSuspended
         expr: max by (job) (neurocut_suspended_fields) > 0

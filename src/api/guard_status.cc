@@ -92,7 +92,7 @@ void AppendGuardMetrics(const wire::GuardReport& report, Families& families) {
   for (const bool label : {false, true}) {
     AddSeries(limits, GetEffectiveRunLimits(report)[label], make_labels(label));
   }
-  AddValue("feed_backlog", "1 while batches of mostly the rarer label are refused.",
+  AddValue("feed_backlog", "1 while the applied rows have a backlog of the rarer label.",
            report.feed_has_backlog() ? 1 : 0, families);
   AddValue("feed_discounted_rows", "The weight that cluster version 4 has taken from learned rows.",
            report.feed_discounted_rows(), families);

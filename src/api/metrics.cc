@@ -86,6 +86,9 @@ GatewayMetrics::GatewayMetrics() : state_(std::make_unique<State>()) {
       state_->responses.Add({{"route", name}, {"code", GetCodeLabel(error.code)}});
     }
     state_->responses.Add({{"route", name}, {"code", GetCodeLabel(StatusCode::kCancelled)}});
+    if (route.right == Right::kTrain) {
+      state_->responses.Add({{"route", name}, {"code", std::string(kLabelRunExceeded)}});
+    }
   }
   auto& stages = prometheus::BuildHistogram()
                      .Name("neurocut_score_stage_seconds")
@@ -141,6 +144,16 @@ void GatewayMetrics::RecordResponse(Operation operation, StatusCode code, size_t
   route.successes.Increment();
   route.rows.Increment(static_cast<double>(row_count));
   route.latency.Observe(ToSeconds(latency));
+}
+
+void GatewayMetrics::RecordResponse(Operation operation, const Status& status, size_t row_count,
+                                    Duration latency) {
+  if (!absl::IsAlreadyExists(status)) {
+    return RecordResponse(operation, status.code(), row_count, latency);
+  }
+  state_->responses
+      .Add({{"route", std::string(GetRoute(operation).name)}, {"code", GetPublicErrorName(status)}})
+      .Increment();
 }
 
 void GatewayMetrics::RecordRescore() { state_->rescores.Increment(); }

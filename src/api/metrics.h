@@ -34,6 +34,9 @@ class GatewayMetrics {
 
   // kCancelled stands for a request whose connection or gRPC call ended before the response.
   void RecordResponse(Operation operation, StatusCode code, size_t row_count, Duration latency);
+  // Also tells apart the error codes of status 409.
+  void RecordResponse(Operation operation, const Status& status, size_t row_count,
+                      Duration latency);
   void RecordRescore();
   // Records the duration of each stage of one successful score.
   void RecordScoreStages(TimePoint receive_time, TimePoint parse_end_time,

@@ -481,7 +481,7 @@ void RequestPipeline::RemoveWrittenRequest(TimePoint now) {
   const PendingRequest& request = requests_.front();
   if (!request.is_interim) {
     const size_t variant_count = request.score.row_count - request.score.CountOwnRows();
-    server_.metrics.RecordResponse(request.operation, request.GetStatus().code(),
+    server_.metrics.RecordResponse(request.operation, request.GetStatus(),
                                    request.row_count - variant_count, now - request.received_at);
   }
   if (const auto* score = std::get_if<runtime::ScoreReply>(&request.reply)) {

@@ -258,6 +258,25 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 25m
 
+  - name: each refusal for labels alerts for ten minutes, also the first
+    interval: 1m
+    input_series:
+      - series: 'neurocut_http_responses_total{job="neurocut", route="train", code="label_run_exceeded"}'
+        values: 0x10 1x30 2x30
+    promql_expr_test:
+      - expr: max by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="NeurocutLabelsRefused"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 25m
+      - expr: max by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="NeurocutLabelsRefused"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 60m
+
   - name: abandoned scores alert, and abandoned probes, which need no token, do not
     interval: 1m
     input_series:

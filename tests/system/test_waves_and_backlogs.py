@@ -18,6 +18,7 @@ from harness.feed_traffic import (
     write_rows,
 )
 from harness.processes import run_neurocut
+from harness.prometheus import fetch_metrics
 
 HISTORY_ROW_COUNT = 10_000
 MODEL_WITHOUT_GUARDS = """
@@ -111,6 +112,8 @@ def test_attack_on_one_terminal_passes_at_any_share_but_a_backlog_of_one_channel
     backlog = [row | {"channel": "web"} for row in generate_backlog(generator)]
     assert find_refusal(gateway, "disputes", backlog, 100).startswith("at row 0,")
     assert find_refusal(gateway, "disputes", backlog[:100], 1) is not None
+    series = 'neurocut_http_responses_total{code="label_run_exceeded",route="train"}'
+    assert fetch_metrics(gateway)[series] == 2
 
 
 def test_backlog_of_one_terminal_does_not_multiply_false_declines(
