@@ -12,5 +12,7 @@
 | Clear it for good | One merchant's settlement would end the exemption for terminals. |
 | Counts in each parser thread | Large bodies go to threads that may have seen no other batch. |
 
-**Cost.** An attack of over 60% of a batch is refused, which loses nothing, if its key has over a tenth of the gateway's good rows, or if the gateway has seen under 48 of those since its start.
+**Cost.** An attack of over 60% of a batch is refused, which loses nothing, if its key has over a tenth of the gateway's good rows, or if the gateway has seen under 3 of those since its start.
+The first version needed 48 from ordinary batches, and a tester showed that a restart then stopped an attack of 80%. Now the first 48 come from any batch (`NewGatewayJudgesAValueByTheGoodRowsOfItsOwnBatch`).
+Trusting a value without any good row was rejected: a feed of chargebacks alone may have a gateway to itself.
 Each ordinary batch takes a lock, and updates two counters for each categorical field of up to 48 rows. That time was not measured.

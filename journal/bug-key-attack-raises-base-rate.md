@@ -33,5 +33,6 @@ For comparison, a wave of 20% on that terminal reaches 123 after the shortest hi
 ## Cost
 
 - It changes the arithmetic, so it needs cluster version 5. Until then the lower weights of version 4 apply to a model with a feed limit.
-- The flag depends on the gateways' memory, so the rows alone no longer determine such a step. `verify` has only the rows, so no step with a batch of `bench` gets the flag. `evaluate` never sets it.
+- The flag depends on the gateways' memory, so the rows alone no longer determine such a step. `verify` has only the rows, so no step with a batch of `bench` gets the flag.
+  Nor does one of `train`: a tester showed that `evaluate` then differed from the cluster, and that the digest depended on the gateway. So such a burst in a file that `train` accepts still raises the base rate.
 - Rows that are declared complete still count for the base rate.

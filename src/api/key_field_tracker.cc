@@ -120,7 +120,7 @@ uint64_t KeyFieldTracker::FindSharedFields(std::string_view labels, std::span<co
   auto rows = ListRows(labels, rare_label_, labels.size());
   const auto common_rows = ListRows(labels, !rare_label_, kSampleRowCount);
   const bool has_most_rows = 2 * rows.size() > labels.size();
-  if (!has_most_rows) common_values_->AddRows(common_rows);
+  common_values_->AddRows(common_rows, /*are_ordinary=*/!has_most_rows);
   // The feed limit judges by weight, and an attack's amounts may be the weights.
   const model::LabelRowCounts weight_sums = model::CountWeightedRows(labels, weights);
   if (!has_most_rows && weight_sums[rare_label_] <= weight_sums[!rare_label_]) {

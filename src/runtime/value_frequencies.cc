@@ -5,7 +5,8 @@
 namespace neurocut::runtime {
 namespace {
 
-constexpr uint32_t kMinRowCount = 48;
+constexpr uint32_t kMinRowCount = 3;
+constexpr uint32_t kMaxUnusualRowCount = 48;
 // One unusual feed does not displace this many rows.
 constexpr uint32_t kMaxHistoryRowCount = 65'536;
 constexpr double kMaxHistoryShare = 0.1;
@@ -27,11 +28,12 @@ bool ValueFrequencies::Histogram::HasShareUpTo(uint32_t value, double max_share)
          bucket_row_counts[value % bucket_row_counts.size()] <= max_share * row_count;
 }
 
-void ValueFrequencies::AddRows(std::span<const std::span<const uint32_t>> rows) {
+void ValueFrequencies::AddRows(std::span<const std::span<const uint32_t>> rows, bool are_ordinary) {
   const std::lock_guard lock(mutex_);
   for (const std::span<const uint32_t> row : rows) {
     fields_.resize(std::max(fields_.size(), row.size()));
     for (size_t index = 0; index < row.size(); ++index) {
+      if (!are_ordinary && fields_[index].history.row_count >= kMaxUnusualRowCount) continue;
       fields_[index].history.AddValue(row[index], kMaxHistoryRowCount);
       fields_[index].latest.AddValue(row[index], kMaxLatestRowCount);
     }

@@ -13,9 +13,10 @@ namespace neurocut::runtime {
 // but no frequent one as rare. Thread-safe.
 class ValueFrequencies {
  public:
-  // Each row has one value for each field. Later calls may have more fields.
-  void AddRows(std::span<const std::span<const uint32_t>> rows);
-  // Whether `value` is rare both in a long history and in the latest rows. It is false until enough
+  // Each row has one value for each field. Later calls may have more fields. Unless the rows
+  // `are_ordinary`, they may be those of an attacked key, and only count while few others have.
+  void AddRows(std::span<const std::span<const uint32_t>> rows, bool are_ordinary);
+  // Whether `value` is rare both in a long history and in the latest rows. It is false until a few
   // rows have had the field.
   bool IsRare(size_t field_index, uint32_t value) const;
 

@@ -243,8 +243,11 @@ bool ShouldKeepBaseRate(const model::ModelSettings& settings, const wire::Record
   }
   LabelRunAdmission admission(settings, base);
   for (const LoggedBatch& batch : batches) {
-    // `verify` recomputes the steps of `bench` from their rows, which do not determine the flag.
-    if (batch.header.producer_id().starts_with(runtime::kBenchProducerPrefix)) return false;
+    // `verify` and `evaluate` recompute these steps from rows, which do not determine the flag.
+    if (batch.header.has_file_rows() ||
+        batch.header.producer_id().starts_with(runtime::kBenchProducerPrefix)) {
+      return false;
+    }
     admission.AddBatch(batch);
   }
   return admission.IsKeyAttackStep();

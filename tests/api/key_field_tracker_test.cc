@@ -89,6 +89,17 @@ TEST(KeyFieldTrackerTest, SharedValueMustBeRareAmongGoodRows) {
   EXPECT_EQ(parse_frauds("today"), 0);
 }
 
+TEST(KeyFieldTrackerTest, NewGatewayJudgesAValueByTheGoodRowsOfItsOwnBatch) {
+  for (const size_t row_count_with_value : {80, 90}) {
+    runtime::TrafficCounters traffic(MakeTestSettings());
+    const auto get_terminal = [&](size_t index) {
+      return index < row_count_with_value ? "attacked" : GetDistinctTerminal(index);
+    };
+    EXPECT_EQ(ParseRows(traffic, 100, 80, get_terminal).shared_field_mask,
+              row_count_with_value == 80 ? kTerminalBit : 0);
+  }
+}
+
 TEST(KeyFieldTrackerTest, FraudsOfEarlierSmallBatchesCountButResendsDoNot) {
   runtime::TrafficCounters traffic(MakeTestSettings());
   ParseRows(traffic, 48, 0, GetDistinctTerminal);

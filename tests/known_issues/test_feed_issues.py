@@ -91,6 +91,14 @@ def test_attack_that_moves_to_a_third_key_is_learned(trained_cluster, generator)
     check_promise(refusal is None, refusal)
 
 
+def test_attack_without_good_rows_is_learned_after_a_restart(trained_cluster, generator):
+    trained_cluster.stop()
+    trained_cluster.start()
+    rows = [row | {"terminal": "t499", "fraud": 1} for row in generate_rows(generator, 200)]
+    refusal = find_refusal(trained_cluster.get_gateway(), "stream", rows, 100)
+    check_promise(refusal is None, refusal)
+
+
 def test_sudden_tenfold_fall_of_the_fraud_rate_is_learned(trained_cluster, generator):
     """One in 50 gaps between the frauds of that rate has at least 3,000 rows."""
     rows = [row | {"fraud": 0} for row in generate_rows(generator, 3500)]

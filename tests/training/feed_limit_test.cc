@@ -213,6 +213,9 @@ TEST(KeyAttackTest, OnlyALastingAttackWithoutOtherRowsKeepsTheBaseRate) {
   LoggedBatch benchmark = make_attack(100);
   benchmark.header.set_producer_id("bench-0");
   EXPECT_FALSE(commit_step({benchmark}));
+  LoggedBatch file_batch = make_attack(100);
+  file_batch.header.mutable_file_rows();
+  EXPECT_FALSE(commit_step({file_batch}));
   base.set_cluster_version(runtime::kFirstClusterVersion);
   EXPECT_FALSE(commit_step({make_attack(100)}));
 }

@@ -78,8 +78,9 @@ Status StreamRecord::CheckOptions() {
     if (stream.ranges.empty()) {
       RETURN_IF_ERROR(CheckRowsAreNew());
       RETURN_IF_ERROR(CreateProducer(GetUnusedProducerId(), 0, ""));
+    } else {
+      RETURN_IF_ERROR(CreateProducer(kAnyStreamProducerId, 0, ""));
     }
-    RETURN_IF_ERROR(CreateProducer(kAnyStreamProducerId, 0, ""));
     RETURN_IF_ERROR(CreateProducer(producer_id, 0, ViewBytes(std::array{own})));
     ASSIGN_OR_RETURN(producer, FetchProducer(producer_id));
   }
@@ -218,6 +219,7 @@ Status StreamRecord::CheckFirstRows() {
   ASSIGN_OR_RETURN(const ProducerDescription producer, FetchProducer(GetUnusedProducerId()));
   if (!producer.ranges.empty() && producer.ranges.back().last == 0) {
     if (GetStartTime() == StreamOptions().start_time) RETURN_IF_ERROR(CheckRowsAreNew());
+    RETURN_IF_ERROR(CreateProducer(kAnyStreamProducerId, 0, ""));
     RETURN_IF_ERROR(ClaimSequences(GetUnusedProducerId(), 1, 1, ""));
   }
   has_checked_first_rows_ = true;

@@ -1,6 +1,6 @@
 // What the neurocut cluster records about a stream, in the producers "kafka:NAME:...".
 //
-//   kafka::any                   Exists once any stream has stored its options.
+//   kafka::any                   Exists once any stream may have sent rows.
 //   kafka:NAME:options           Its metadata are the StreamOptions. Each change takes a sequence.
 //   kafka:NAME                   Its metadata identifies the broker cluster.
 //   kafka:NAME:unused            Has the sequence 0 if the stream began with this record, and the

@@ -190,6 +190,18 @@ def test_rows_that_wait_for_labels_repeat_no_file_that_is_trained_meanwhile(
     join.check_model()
 
 
+def test_first_rows_repeat_no_producer_that_has_sent_them_since_the_start(stream):
+    (partition,) = stream.broker.create_topic("payments")
+    partition.append_values([None])
+    stream.run_ingest()
+    (row,) = stream.rows.create_rows(1)
+    partition.append_values([row])
+    batch = {"transactions": [{"key": row["key"]}], "labels": [row["fraud"]]}
+    stream.cluster.get_gateway().train_batch({"producer_id": "backfill", "sequence": 0} | batch)
+    assert "--assume new" in stream.run_ingest(exit_status=1)
+    stream.check_model()
+
+
 def test_stream_without_learned_rows_repeats_no_file_that_was_trained_since(stream, tmp_path):
     (partition,) = stream.broker.create_topic("payments")
     stream.run_ingest()
