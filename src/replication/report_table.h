@@ -26,6 +26,8 @@ class ReportTable {
   TimePoint GetLastReportTime(NodeId node) const {
     return entries_[node].timestamp.incarnation() == 0 ? kDistantPast : entries_[node].report_time;
   }
+  // When the node's reports last resumed after a gap, or else when this table was created.
+  TimePoint GetGapEndTime(NodeId node) const { return entries_[node].gap_end_time; }
   bool IsReporting(NodeId node) const;
   // When the server last said that it fetches its partition's files, or kDistantPast. It sends no
   // report until it has them.

@@ -63,6 +63,7 @@ class Replica {
   // These require is_open().
   engine::Partition& partition() { return *partition_; }
   const StateHandle& newest() const { return undo_log_.back().state; }
+  const StateHandle& oldest() const { return undo_log_.front().state; }
   Version oldest_version() const { return undo_log_.front().state->version(); }
   const std::optional<ReplicaState>& prepared() const { return prepared_; }
   // The partition's share of the initial network's digest.
@@ -113,6 +114,9 @@ class Replica {
   uint32_t mismatched_range() const { return mismatched_range_; }
   // Requires a prepared state. `id` must be of the same or a later attempt, on the same base.
   void RenamePreparedState(const wire::StateId& id);
+  // Requires a state that was prepared for an earlier rollback from the same base to the same
+  // snapshot.
+  void ReassignPreparedRollback(const wire::AttemptId& id) { prepared_->rollback_id = id; }
   void DiscardPreparedState();
 
   // Frees the states that are old and have no handle.

@@ -10,6 +10,10 @@ namespace neurocut::state {
 
 void RollbackPreparer::HandleDesiredState(const wire::DesiredState& desired_state) {
   const wire::RollbackTarget& target = desired_state.rollback();
+  if (rollback_ && desired_state.keeps_rollback()) {
+    if (!desired_state.has_rollback() && !IsObsolete()) return;
+    ContinueRollback(desired_state);
+  }
   if (rollback_ && (rollback_->id != target.id() || IsObsolete())) Reset();
   if (!desired_state.has_rollback() || !replica_.is_open() ||
       replica_.newest()->id != desired_state.state()) {
@@ -20,6 +24,7 @@ void RollbackPreparer::HandleDesiredState(const wire::DesiredState& desired_stat
     if (replica_.HoldsRolledBackState()) return;
     rollback_.emplace(Rollback{.id = target.id(),
                                .base = replica_.newest(),
+                               .snapshot = target.snapshot().state(),
                                .start_time = environment_.GetTime(),
                                .slice = std::make_shared<SharedSlice::element_type>()});
   }
@@ -30,6 +35,21 @@ void RollbackPreparer::HandleDesiredState(const wire::DesiredState& desired_stat
     rollback_->phase = Phase::kChoosingSource;
   }
   if (rollback_->phase == Phase::kChoosingSource) StartReading(target.snapshot());
+}
+
+void RollbackPreparer::ContinueRollback(const wire::DesiredState& desired_state) {
+  const wire::RollbackTarget& target = desired_state.rollback();
+  // Only a lack of memory is certain to recur.
+  const bool has_failed =
+      rollback_->phase == Phase::kFailed && !absl::IsOutOfRange(rollback_->error);
+  if (target.id().epoch() <= rollback_->id.epoch() || has_failed || IsObsolete() ||
+      rollback_->base->id != desired_state.state() ||
+      rollback_->snapshot != target.snapshot().state()) {
+    return;
+  }
+  if (IsPreparedStateOwned()) replica_.ReassignPreparedRollback(target.id());
+  rollback_->id = target.id();
+  if (rollback_->phase >= Phase::kPrepared) report_result_();
 }
 
 void RollbackPreparer::HandleStateTransferReply(wire::StateTransferReply& reply) {
@@ -63,7 +83,7 @@ bool RollbackPreparer::IsObsolete() const {
 
 void RollbackPreparer::Reset() {
   // A state that an attempt has renamed may have been committed.
-  if (rollback_ && IsPreparedStateOwned() && replica_.prepared()->id.attempt() == rollback_->id) {
+  if (rollback_ && IsPreparedStateOwned() && !(replica_.prepared()->id.attempt() > rollback_->id)) {
     replica_.DiscardPreparedState();
   }
   rollback_.reset();

@@ -51,6 +51,7 @@ class RollbackPreparer {
   struct Rollback {
     wire::AttemptId id;
     StateHandle base;
+    wire::StateId snapshot;
     TimePoint start_time;
     SharedSlice slice;
     Phase phase = Phase::kChoosingSource;
@@ -66,6 +67,8 @@ class RollbackPreparer {
     Status error;  // Of kFailed, or of the last rejected source.
   };
 
+  // Gives rollback_ the id of a new coordinator's rollback, if that has the same result.
+  void ContinueRollback(const wire::DesiredState& desired_state);
   bool IsPreparedStateOwned() const;
   // Whether an attempt has replaced the base or the prepared state.
   bool IsObsolete() const;

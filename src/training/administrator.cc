@@ -38,7 +38,9 @@ Administrator::Administrator(Parts parts, SnapshotOptions options, Duration repa
       requests_(parts.environment),
       snapshots_(parts.environment, parts.replicas, parts.reports, options.budget_bytes),
       copies_(parts.environment, parts.replicas, parts.reports, parts.checkpoints),
-      reconfigurator_(parts.environment, parts.replicas, parts.reports, repair_delay) {}
+      reconfigurator_(parts.environment, parts.replicas, parts.reports, repair_delay),
+      has_inherited_rollback_(parts.log.head() != nullptr &&
+                              parts.log.head()->rollback_expiry_elapsed_ms() != 0) {}
 
 const RollbackDriver* Administrator::FindReadyRollback() const {
   return rollback_ && rollback_->is_ready() ? &*rollback_ : nullptr;
@@ -57,8 +59,9 @@ bool Administrator::LoadState(const wire::Record& head) {
 void Administrator::UpdatePauses() {
   BatchQueue::Pauses pauses{
       .producer_ids = {state_->paused_producer_ids().begin(), state_->paused_producer_ids().end()}};
-  if (rollback_ && rollback_->pauses_training())
+  if (rollback_ ? rollback_->pauses_training() : has_inherited_rollback_) {
     pauses.reason_for_all = "training is paused while a rollback is prepared";
+  }
   if (state_->has_final_pause()) {
     pauses.reason_for_all =
         "training is paused, because a new cluster continues from this one's final export";
@@ -94,11 +97,22 @@ void Administrator::Supervise(const wire::Record& head) {
   // If the request remains, it starts again.
   parts_.environment.Log(runtime::Severity::kWarning, "abandoned a rollback");
   parts_.recovery.CancelRollback(head);
+  EndRollback();
+}
+
+void Administrator::EndRollback() {
   rollback_.reset();
-  UpdatePauses();
+  has_inherited_rollback_ = false;
+  if (state_) UpdatePauses();
 }
 
 void Administrator::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
+  desired_state.set_keeps_rollback(has_inherited_rollback_);
+  // A server that has restored the snapshot would copy the newest state back.
+  if (has_inherited_rollback_ && !desired_state.sync().is_in_view() &&
+      parts_.replicas.is_every_partition_covered() && !parts_.recovery.is_active()) {
+    desired_state.mutable_sync()->clear_sources();
+  }
   if (!state_) return desired_state.mutable_retention()->clear_newest_complete_version();
   for (const wire::Snapshot& snapshot : state_->snapshots()) {
     const wire::StateId& state = snapshot.record().state();
@@ -208,7 +222,8 @@ bool Administrator::IsPendingRollback(const Request& request) const {
 }
 
 bool Administrator::HasPendingRollback() {
-  return rollback_ || std::ranges::any_of(requests_.entries(), [this](const auto& entry) {
+  return rollback_ || has_inherited_rollback_ ||
+         std::ranges::any_of(requests_.entries(), [this](const auto& entry) {
            return IsPendingRollback(entry.request);
          });
 }
@@ -422,6 +437,20 @@ void Administrator::FillRollbackPins(wire::Record& record) {
     }
   }
   UpdateRollbackPins(waiting_versions, record);
+  FillRollbackExpiry(record);
+}
+
+void Administrator::FillRollbackExpiry(wire::Record& record) const {
+  const bool ends_rollback =
+      record.has_admin_state() &&
+      record.admin_state().actions().rbegin()->request().kind() == Request::ROLLBACK;
+  if (rollback_ && !ends_rollback) {
+    record.set_rollback_expiry_elapsed_ms(record.elapsed_ms() +
+                                          parts_.environment.tuning().request_timeout / 1ms);
+  } else if (ends_rollback || !has_inherited_rollback_ ||
+             record.elapsed_ms() >= record.rollback_expiry_elapsed_ms()) {
+    record.clear_rollback_expiry_elapsed_ms();
+  }
 }
 
 void Administrator::ObserveCommitEnd(const wire::Record& head) {
@@ -433,10 +462,12 @@ void Administrator::ObserveCommitEnd(const wire::Record& head) {
         action.error_code() == 0 ? runtime::Severity::kInfo : runtime::Severity::kWarning,
         DescribeAction(action));
     if (rollback_ && rollback_->request().request_id() == action.request().request_id()) {
-      rollback_.reset();
+      EndRollback();
     }
     UpdatePauses();
   }
+  if (has_inherited_rollback_ && !rollback_ && head.rollback_expiry_elapsed_ms() == 0)
+    EndRollback();
   UpdateRunLimits(head);
   requests_.ObserveCommitEnd(head,
                              [&](const Request& request) { return MakeReply(request, head); });

@@ -95,6 +95,8 @@ class Administrator {
   wire::AdminAction MakeAction(const wire::AdminRequest& request, const wire::Record& record) const;
   std::optional<wire::AdminReply> MakeReply(const wire::AdminRequest& request,
                                             const wire::Record& head) const;
+  void FillRollbackExpiry(wire::Record& record) const;
+  void EndRollback();
   void UpdatePauses();
   void UpdateRunLimits(const wire::Record& head);
 
@@ -108,6 +110,8 @@ class Administrator {
   Reconfigurator reconfigurator_;
   std::optional<wire::AdminState> state_;  // At the coordinator's head.
   std::optional<RollbackDriver> rollback_;
+  // An earlier coordinator was preparing a rollback, which rollback_ continues or soon may.
+  bool has_inherited_rollback_ = false;
 };
 
 }  // namespace neurocut::training

@@ -21,8 +21,20 @@ Reconfigurator::Reconfigurator(runtime::Environment& environment, const ReplicaT
       topology_(environment.topology()),
       replicas_(replicas),
       reports_(reports),
-      repair_delay_(repair_delay),
-      last_widespread_silence_time_(environment.GetTime()) {}
+      repair_delay_(repair_delay) {
+  // Waiting in every epoch would prevent all repairs while the epochs are short.
+  const TimePoint now = environment.GetTime();
+  runtime::ServerSet recently_silent;
+  for (const NodeId server : topology_.servers()) {
+    if (!reports.IsReporting(server) ||
+        now < reports.GetGapEndTime(server) + environment.tuning().replica_wait_timeout) {
+      recently_silent.Insert(server);
+    }
+  }
+  if (!DescribeWidespreadSilence(topology_, recently_silent).empty()) {
+    last_widespread_silence_time_ = now;
+  }
+}
 
 ServerHealth Reconfigurator::AssessServers() const {
   ServerHealth health;

@@ -64,7 +64,7 @@ class Reconfigurator {
   std::map<NodeId, Progress> progress_;
   std::optional<wire::Configuration> automatic_;
   TimePoint next_check_time_ = kDistantPast;
-  TimePoint last_widespread_silence_time_;
+  TimePoint last_widespread_silence_time_ = kDistantPast;
   std::string repair_detail_;
 };
 
