@@ -1,4 +1,4 @@
-# Partly fixed: a view of one isolated server completes no checkpoint
+# A view of one isolated server completed no checkpoint
 
 Found by a model testing the core.
 
@@ -8,6 +8,7 @@ Found by a model testing the core.
 - **Fix.** On a tie, the end with the more recent broken link is blamed. Before the end with fewer link failures is blamed, it gets up to 120 ms to answer its ping.
 - **Tests.** `IsolatedServerTest`: both cases fail without the wait, and the second also without the earlier attempts' links. The original case passes on real processes.
 - **Cost.** That wait. A healthy server that was once the other end of a broken link may be removed first, which costs one attempt.
-- **Open.** If both peers are down, and return without links to the third server, that one stays the whole view (`KnownIssueTest.ViewOfOneIsolatedServerCompletesNoCheckpoint`).
+- **The rest.** If both peers are down, and return without links to the third server, that one stays the whole view. It now sends its second copy through a controller, preferably not the coordinator
+  (`ControllerRelaysTheCheckpointsOfAViewOfOne`). That needs cluster version 5, and costs the controller one chunk in flight for each stream. Copies of older snapshots still need a direct link.
 - **Attempt.** With `ChooseView` preferring servers that reach another, checkpoints resumed. But the peers must replay everything since the last checkpoint:
   after 2 minutes of downtime, commits stopped for 23 s and 2,034 scores were refused, in a simulated cluster that was serving. It was not kept.

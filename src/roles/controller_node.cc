@@ -5,6 +5,7 @@
 #include "replication/lineage.h"
 #include "replication/open_segments.h"
 #include "runtime/process_probe.h"
+#include "state/checkpoint_relay.h"
 #include "training/large_cluster.h"
 #include "training/segment_writer.h"
 
@@ -84,6 +85,12 @@ void ControllerNode::HandleMessage(NodeId sender, wire::Envelope& message) {
                                          clock_.incarnation());
     case wire::Envelope::kProducerQuery:
       return HandleProducerQuery(sender, message.producer_query());
+    case wire::Envelope::kCheckpointWrite:
+      return state::RelayCheckpointMessage(environment_, sender,
+                                           *message.mutable_checkpoint_write(), message);
+    case wire::Envelope::kCheckpointAck:
+      return state::RelayCheckpointMessage(environment_, sender, *message.mutable_checkpoint_ack(),
+                                           message);
     case wire::Envelope::kOutcomes:
       return RelayOutcomes(message);
     case wire::Envelope::kSubmissions:

@@ -48,7 +48,7 @@ class ServerStorage {
   // Ignores the messages of other subsystems.
   void HandleMessage(NodeId sender, wire::Envelope& message);
   void HandleFullHistory() { checkpoint_writer_.HandleFullHistory(); }
-  void HandleLinkFailure(NodeId peer) { checkpoint_writer_.DropCheckpointReplica(peer); }
+  void HandleLinkFailure(NodeId peer) { checkpoint_writer_.HandleLinkFailure(peer); }
   void HandleDesiredState(const wire::DesiredState& desired_state);
   // Removes `state`, whose commit was lost, from the disk and from memory.
   void DiscardLostState(const wire::StateId& state);

@@ -132,7 +132,9 @@ void CheckpointStore::ListCheckpoints(
   }
 }
 
-void CheckpointStore::HandleWrite(NodeId writer, wire::CheckpointWrite& write) {
+void CheckpointStore::HandleWrite(NodeId sender, wire::CheckpointWrite& write) {
+  ReturnPath writer{sender};
+  if (write.has_relayed_server()) writer.relayed_server = write.relayed_server();
   const uint64_t stream_id = write.stream_id();
   if (write.is_poll()) return HandlePoll(writer, stream_id);
   if (write.has_header() && is_scanned_) {
@@ -155,16 +157,13 @@ void CheckpointStore::HandleWrite(NodeId writer, wire::CheckpointWrite& write) {
       std::bind_front(&CheckpointStore::FinishWrite, this, writer, stream_id, write.is_last()));
 }
 
-void CheckpointStore::HandlePoll(NodeId writer, uint64_t stream_id) {
+void CheckpointStore::HandlePoll(ReturnPath writer, uint64_t stream_id) {
   const auto stream = streams_.find(stream_id);
   if (stream == streams_.end() || !stream->second.is_write_pending) return;
-  wire::Envelope message;
-  message.mutable_checkpoint_ack()->set_stream_id(stream_id);
-  message.mutable_checkpoint_ack()->set_is_pending(true);
-  environment_.Send(writer, message);
+  Acknowledge(writer, stream_id, /*is_failed=*/false, /*is_pending=*/true);
 }
 
-void CheckpointStore::FinishWrite(NodeId writer, uint64_t stream_id, bool is_last,
+void CheckpointStore::FinishWrite(ReturnPath writer, uint64_t stream_id, bool is_last,
                                   const Status& status) {
   const auto stream = streams_.find(stream_id);
   if (stream == streams_.end()) return;
@@ -184,11 +183,15 @@ void CheckpointStore::FinishWrite(NodeId writer, uint64_t stream_id, bool is_las
   Acknowledge(writer, stream_id, !status.ok());
 }
 
-void CheckpointStore::Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed) {
+void CheckpointStore::Acknowledge(ReturnPath writer, uint64_t stream_id, bool is_failed,
+                                  bool is_pending) {
   wire::Envelope message;
-  message.mutable_checkpoint_ack()->set_stream_id(stream_id);
-  message.mutable_checkpoint_ack()->set_is_failed(is_failed);
-  environment_.Send(writer, message);
+  wire::CheckpointAck& ack = *message.mutable_checkpoint_ack();
+  ack.set_stream_id(stream_id);
+  ack.set_is_failed(is_failed);
+  ack.set_is_pending(is_pending);
+  if (writer.relayed_server) ack.set_relayed_server(*writer.relayed_server);
+  environment_.Send(writer.sender, message);
 }
 
 void CheckpointStore::HandleStateTransferRequest(NodeId reader,

@@ -43,7 +43,7 @@ class CheckpointStore {
   const wire::CheckpointHeader& GetHeader(PartitionId partition, const wire::StateId& state) const;
   void ListCheckpoints(google::protobuf::RepeatedPtrField<wire::HeldCheckpoint>& output) const;
 
-  void HandleWrite(NodeId writer, wire::CheckpointWrite& write);
+  void HandleWrite(NodeId sender, wire::CheckpointWrite& write);
   void HandleStateTransferRequest(NodeId reader, const wire::StateTransferRequest& request);
   // Records that the memory which wrote the stream has since passed a scrub.
   void MarkScrubbed(uint64_t stream_id);
@@ -83,14 +83,20 @@ class CheckpointStore {
     bool is_write_pending = false;
   };
 
+  // An acknowledgement returns the way that its write came.
+  struct ReturnPath {
+    NodeId sender;
+    std::optional<uint32_t> relayed_server;
+  };
+
   static Key GetKey(const wire::CheckpointHeader& header);
   // The files that make up a checkpoint, oldest first, or nothing if one is missing.
   std::vector<const File*> FindFiles(PartitionId partition, const wire::StateId& state) const;
   bool IsListed(const wire::CheckpointHeader& header) const;
   bool IsNeeded(Version version) const;
-  void HandlePoll(NodeId writer, uint64_t stream_id);
-  void FinishWrite(NodeId writer, uint64_t stream_id, bool is_last, const Status& status);
-  void Acknowledge(NodeId writer, uint64_t stream_id, bool is_failed);
+  void HandlePoll(ReturnPath writer, uint64_t stream_id);
+  void FinishWrite(ReturnPath writer, uint64_t stream_id, bool is_last, const Status& status);
+  void Acknowledge(ReturnPath writer, uint64_t stream_id, bool is_failed, bool is_pending = false);
   // Ignores `error` if the file may have been removed or replaced during the read.
   void HandleReadError(const wire::CheckpointHeader& header, uint64_t offset, const Status& error);
   void ReportDamage(const Status& error);

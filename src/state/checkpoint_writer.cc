@@ -81,6 +81,9 @@ void CheckpointWriter::HandleDesiredState(const wire::DesiredState& desired_stat
   checkpoint_replicas.push_back(self);
   std::ranges::sort(checkpoint_replicas);
   Request request{std::move(state), std::move(checkpoint_replicas)};
+  if (desired_state.storage().has_checkpoint_relay()) {
+    request.relay = NodeId(desired_state.storage().checkpoint_relay());
+  }
   // Only a write can show that a disk works again, and an idle cluster names no new state.
   if (HasOwnCheckpoint(request) && !desired_state.storage().remote_replica_lacks_checkpoint() &&
       !store_.has_disk_error()) {
@@ -132,6 +135,29 @@ void CheckpointWriter::HandleFullHistory() {
                                  environment_.topology().GetName(checkpoint_replica),
                                  stream_->request.state->id.version()));
     DropCheckpointReplica(checkpoint_replica);
+  }
+}
+
+void CheckpointWriter::HandleLinkFailure(NodeId peer) {
+  if (!stream_) return;
+  for (const NodeId checkpoint_replica : std::vector(stream_->request.checkpoint_replicas)) {
+    if (checkpoint_replica != environment_.self() &&
+        stream_->request.relay.value_or(checkpoint_replica) == peer) {
+      DropCheckpointReplica(checkpoint_replica);
+    }
+  }
+}
+
+void CheckpointWriter::SendWrite(std::span<const NodeId> checkpoint_replicas,
+                                 wire::Envelope& message) {
+  const std::optional<NodeId>& relay = stream_->request.relay;
+  if (!relay) return environment_.Multicast(checkpoint_replicas, message);
+  for (const NodeId checkpoint_replica : checkpoint_replicas) {
+    const bool is_local = checkpoint_replica == environment_.self();
+    message.mutable_checkpoint_write()->clear_relayed_server();
+    if (!is_local)
+      message.mutable_checkpoint_write()->set_relayed_server(checkpoint_replica.value());
+    environment_.Send(is_local ? checkpoint_replica : *relay, message);
   }
 }
 
@@ -265,7 +291,7 @@ void CheckpointWriter::SendChunk() {
   stream_->next_poll_time = stream_->send_time + environment_.tuning().ping_timeout / 2;
   write.set_chunk(std::move(chunk.bytes));
   write.set_is_last(chunk.is_last);
-  environment_.Multicast(stream_->request.checkpoint_replicas, message);
+  SendWrite(stream_->request.checkpoint_replicas, message);
 }
 
 void CheckpointWriter::PollCheckpointReplicas() {
@@ -281,7 +307,7 @@ void CheckpointWriter::PollCheckpointReplicas() {
         now - stream_->send_time > environment_.tuning().storage.disk_timeout) {
       DropCheckpointReplica(checkpoint_replica);
     } else {
-      environment_.Send(checkpoint_replica, message);
+      SendWrite({&checkpoint_replica, 1}, message);
     }
   }
 }

@@ -47,8 +47,8 @@ class CheckpointWriter {
 
   void HandleDesiredState(const wire::DesiredState& desired_state);
   void HandleAck(NodeId checkpoint_replica, const wire::CheckpointAck& ack);
-  // Continues the present stream without `checkpoint_replica`.
-  void DropCheckpointReplica(NodeId checkpoint_replica);
+  // Continues the present stream without the checkpoint replicas that need that link.
+  void HandleLinkFailure(NodeId peer);
   // Call it while the old values of committed steps hold back training. Continues the present
   // stream without the slow disks, if the coordinator has allowed that.
   void HandleFullHistory();
@@ -60,6 +60,7 @@ class CheckpointWriter {
   struct Request {
     StateHandle state;
     std::vector<NodeId> checkpoint_replicas;  // Sorted.
+    std::optional<NodeId> relay;              // The controller between this server and the others.
   };
   struct Stream {
     uint64_t id = 0;
@@ -100,6 +101,8 @@ class CheckpointWriter {
   void AdoptLoadedFile();
   // Whether the present stream has waited far longer for `checkpoint_replica` than is usual.
   bool IsSlow(NodeId checkpoint_replica) const;
+  void DropCheckpointReplica(NodeId checkpoint_replica);
+  void SendWrite(std::span<const NodeId> checkpoint_replicas, wire::Envelope& message);
   void StartStream();
   TimePoint GetNextChunkTime() const;
   void SendChunk();

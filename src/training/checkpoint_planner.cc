@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "runtime/cluster_version.h"
 #include "runtime/idle_records.h"
 
 namespace neurocut::training {
@@ -388,6 +389,10 @@ void CheckpointPlanner::FillDesiredState(NodeId server, bool is_recovering,
     // A substitute got the writer's file while this replica was down.
     if (has_other_file && IsTargetFileReplicated(server)) continue;
     desired_state.mutable_storage()->add_remote_checkpoint_replicas(remote_replica.value());
+    if (!replicas_.links().AreConnected(server, remote_replica)) {
+      desired_state.mutable_storage()->set_checkpoint_relay(
+          FindRelay(server, remote_replica)->value());
+    }
     if (has_target && (!has_copy || has_other_file)) {
       desired_state.mutable_storage()->set_remote_replica_lacks_checkpoint(true);
     }
@@ -418,16 +423,33 @@ std::vector<NodeId> CheckpointPlanner::ChooseRemoteReplicas(
   const size_t start_index = std::ranges::lower_bound(servers, search_start) - servers.begin();
   std::vector<NodeId> remote_replicas;
   for (uint32_t offset = 1;
-       offset <= 2 * topology.server_count() && domains.size() < inventory_.required_domain_count();
+       offset <= 3 * topology.server_count() && domains.size() < inventory_.required_domain_count();
        ++offset) {
     const NodeId remote_replica = servers[(start_index + offset) % servers.size()];
-    accepts_stalled_disk = offset > topology.server_count();  // As a last resort.
-    if (std::ranges::count(members, remote_replica) == 0 &&
-        replicas_.links().AreConnected(sender, remote_replica) && adds_domain(remote_replica)) {
+    // The second round accepts a stalled disk, and the third a relay.
+    accepts_stalled_disk = offset > topology.server_count();
+    const bool is_reachable = offset > 2 * topology.server_count()
+                                  ? FindRelay(sender, remote_replica).has_value()
+                                  : replicas_.links().AreConnected(sender, remote_replica);
+    if (std::ranges::count(members, remote_replica) == 0 && is_reachable &&
+        adds_domain(remote_replica)) {
       remote_replicas.push_back(remote_replica);
     }
   }
   return remote_replicas;
+}
+
+std::optional<NodeId> CheckpointPlanner::FindRelay(NodeId sender, NodeId remote_replica) const {
+  if (environment_.GetClusterVersion() < runtime::kClusterVersion5) return std::nullopt;
+  std::optional<NodeId> relay;
+  for (const NodeId controller : environment_.topology().ListControllers()) {
+    if (relay.value_or(environment_.self()) == environment_.self() &&
+        replicas_.links().AreConnected(sender, controller) &&
+        replicas_.links().AreConnected(remote_replica, controller)) {
+      relay = controller;
+    }
+  }
+  return relay;
 }
 
 void CheckpointPlanner::ReplaceRemoteReplicas(PartitionId partition) {

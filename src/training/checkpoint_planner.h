@@ -90,6 +90,8 @@ class CheckpointPlanner {
   NodeId ChooseSender(const std::vector<NodeId>& members) const;
   // The servers of other groups that get a copy from it.
   std::vector<NodeId> ChooseRemoteReplicas(const std::vector<NodeId>& members) const;
+  // A controller that has links to both servers. The coordinator is the last choice.
+  std::optional<NodeId> FindRelay(NodeId sender, NodeId remote_replica) const;
   void ReplaceRemoteReplicas(PartitionId partition);
 
   runtime::Environment& environment_;

@@ -96,8 +96,10 @@ TEST(IsolatedServerTest, LeavesTheViewIfItsLinksBreakInDifferentAttempts) {
   });
 }
 
-TEST(KnownIssueTest, ViewOfOneIsolatedServerCompletesNoCheckpoint) {
-  EXPECT_FALSE(CompletesCheckpointAfterIsolation(/*seed=*/7, /*peer_downtime=*/2s));
+TEST(IsolatedServerTest, ControllerRelaysTheCheckpointsOfAViewOfOne) {
+  for (uint64_t seed = 7; seed <= 9; ++seed) {
+    EXPECT_TRUE(CompletesCheckpointAfterIsolation(seed, /*peer_downtime=*/2s)) << "seed " << seed;
+  }
 }
 
 // Without a fault, AddHeavyTrainingLoad gets a few scores refused in some seeds.
