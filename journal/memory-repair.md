@@ -50,9 +50,9 @@ With 200,000 neurons on four replicas, a 3 s pause and one flipped bit got score
 a lost write can have the syndrome of a flipped bit in the write count, and only a peer's line repairs that. In the simulation, a flip in a value, a key or a write count during a pause of 5 s
 now causes no replay and no refused score. Several bits in one line still do.
 
-**Test.** `KnownIssueTest.MultiBitErrorOnAPausedTrainerCausesAReplay` pauses a trainer for 5 s, and expects the replay and refused scores. All 20 seeds that were tried show both. With a pause of 1 s, the repair succeeds and no score is refused.
+**Test.** The expected failure pauses a trainer for 5 s, and expects the replay and refused scores. All 20 seeds that were tried show both. With a pause of 1 s, the repair succeeds and no score is refused.
 The first version of the test showed the replay but no refused score, since its log was only a few seconds long. It now trains for 30 s without a checkpoint.
 
-**Likely fix for several bits, not built.** Repair at a version that the peers hold: apply the missing deltas from a peer's delta log to the intact lines, fetch the damaged lines at the resulting version, and compare all ranges with that version's digests.
+**Several bits,** [built later](bug-multi-bit-error-on-a-paused-server.md). Repair at a version that the peers hold: apply the missing deltas from a peer's delta log to the intact lines, fetch the damaged lines at the resulting version, and compare all ranges with that version's digests.
 Each delta's hash of the overwritten cells must still be checked, or a delta could erase the evidence of an error that the checksums miss. That hash also covers cells in damaged lines, whose old values are lost, so those need separate handling.
 A longer retention only moves the limit, and costs undo memory on every server. Requesting the lease before the search would help large partitions, where the search itself may take seconds (not measured), but not after a pause.

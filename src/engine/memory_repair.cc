@@ -113,6 +113,36 @@ StatusOr<std::string> CorrectLines(const CellStore& store, std::span<const LineI
   return copies;
 }
 
+std::vector<LineIndex> AddDependentLines(const CellStore& store,
+                                         std::span<const LineIndex> damaged_lines) {
+  std::vector<LineIndex> indices;
+  for (const LineIndex index : damaged_lines) {
+    if (indices.empty() || indices.back() != index) indices.push_back(index);
+    const size_t next_cell = (size_t{index} + 1) * kCellsPerLine;
+    if (next_cell < store.cell_count() && !store.IsConnection(next_cell) &&
+        (next_cell - store.connection_count) % kNeuronFieldCount == kSquareSumField) {
+      indices.push_back(index + 1);
+    }
+  }
+  return indices;
+}
+
+void KeepIndependentValues(const CellStore& store, std::span<const LineIndex> indices,
+                           std::string& copies) {
+  ByteReader reader(copies);
+  std::string merged_copies;
+  for (const LineIndex index : indices) {
+    auto line = reader.ReadValue<CellLine>();
+    if (store.ComputeSyndrome(index * kCellsPerLine) == 0) {
+      const float square_sum = line.values[0];
+      line = store.lines[index];
+      line.values[0] = square_sum;
+    }
+    AppendValue(merged_copies, line);
+  }
+  copies = std::move(merged_copies);
+}
+
 Status RepairStore(CellStore& store, std::span<const LineIndex> indices, std::string_view copies) {
   NEUROCUT_CHECK(copies.size() == indices.size() * sizeof(CellLine));
   if (store.HashLayout() != store.layout_hash) {

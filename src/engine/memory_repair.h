@@ -29,6 +29,16 @@ StatusOr<std::string> CopyLines(const CellLineReader& reader, std::span<const Li
 // kDataLoss otherwise. A lost write can resemble such an error, so the digests must confirm it.
 StatusOr<std::string> CorrectLines(const CellStore& store, std::span<const LineIndex> indices);
 
+// A delta derives a neuron's square sum from its output weight, which may end the preceding line.
+// Returns `damaged_lines` and the lines that start with such a square sum, ascending.
+std::vector<LineIndex> AddDependentLines(const CellStore& store,
+                                         std::span<const LineIndex> damaged_lines);
+
+// `copies` are those of `indices`. In each intact line, it restores all values but the first, so
+// that the digests still expose an error in those.
+void KeepIndependentValues(const CellStore& store, std::span<const LineIndex> indices,
+                           std::string& copies);
+
 // Overwrites the lines `indices` with `copies`, their result of CopyLines, and corrects single bit
 // errors in the indices of `store`. Fails with kDataLoss if an index has any other error.
 Status RepairStore(CellStore& store, std::span<const LineIndex> indices, std::string_view copies);

@@ -249,11 +249,28 @@ void Partition::FinishRestore(Version version) {
   newest_version_ = version;
 }
 
+Status Partition::ApplyDeltasBeforeRepair(Version version, std::vector<std::string> deltas) {
+  unmarked_changes_.clear();
+  FinishRestore(newest_version_);
+  PrepareDeltas(version, std::move(deltas));
+  step_writer_->AcceptInvalidValues();
+  return PromotePreparedVersion();
+}
+
 Status Partition::RepairMemory(std::span<const LineIndex> indices, std::string_view copies) {
   // The old values may be corrupt, and the next checkpoint does not need this cut.
   unmarked_changes_.clear();
   FinishRestore(newest_version_);
   RETURN_IF_ERROR(RepairStore(store_, indices, copies));
+  // A delta may have left a wrong value as it was, although it changed the right one.
+  std::vector<Change> repaired_cells;
+  for (const LineIndex index : indices) {
+    const size_t end = std::min<size_t>((index + 1) * kCellsPerLine, store_.cell_count());
+    for (ParameterIndex cell = index * kCellsPerLine; cell < end; ++cell) {
+      repaired_cells.push_back({cell, store_.GetValue(cell)});
+    }
+  }
+  dirty_cells_.MarkCells(repaired_cells);
   store_.has_failed_check = false;
   bias_bounds_ = BiasBounds(settings_, store_);
   old_lines_.clear();

@@ -115,6 +115,8 @@ class Partition {
   // Declares that the parameters now are those of `version`, the only readable version.
   void FinishRestore(Version version);
 
+  // ApplyDeltas for memory with damaged lines, whose values stay wrong. RepairMemory must follow.
+  Status ApplyDeltasBeforeRepair(Version version, std::vector<std::string> deltas);
   // Calls RepairStore, rebuilds all other memory that passes read, and resets is_corrupt(). Only
   // the newest version stays readable. The caller must then verify the digests.
   Status RepairMemory(std::span<const LineIndex> indices, std::string_view copies);

@@ -161,8 +161,10 @@ void StepWriter::StoreChunk(const Chunk& chunk) {
 }
 
 void StepWriter::FinishChunk(const Chunk& chunk) {
-  if (!chunk.is_valid) value_status_.Update(store_.ValidateChanges(chunk.new_values));
-  if (value_status_.ok()) bias_bounds_.RecordChanges(chunk.new_values, store_);
+  if (!accepts_invalid_values_) {
+    if (!chunk.is_valid) value_status_.Update(store_.ValidateChanges(chunk.new_values));
+    if (value_status_.ok()) bias_bounds_.RecordChanges(chunk.new_values, store_);
+  }
   ++stored_chunk_count_;
 }
 

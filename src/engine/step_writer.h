@@ -37,6 +37,8 @@ class StepWriter {
   // kDataLoss on invalid deltas; the caller must then restore the cells.
   StatusOr<bool> ComputeSlice(ThreadPool& threads);
   // A value out of range fails only the last slice, so that the hashes can show its cause.
+  // Call it before the first slice. The bias bounds are then not maintained.
+  void AcceptInvalidValues() { accepts_invalid_values_ = true; }
   bool has_written_all() const {
     return has_planned_all() && stored_chunk_count_ == chunks_.size();
   }
@@ -87,6 +89,7 @@ class StepWriter {
   std::optional<DeltaMerger> merger_;
   bool is_merged_ = false;
   size_t planned_record_count_ = 0;
+  bool accepts_invalid_values_ = false;
   Status value_status_;            // The first value that was out of range.
   ParameterIndex last_index_ = 0;  // Of the last planned chunk.
   std::vector<Chunk> chunks_;

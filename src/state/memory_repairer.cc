@@ -13,12 +13,9 @@ namespace {
 constexpr int kMaxSourceCount = 3;
 
 Status RepairAndVerify(engine::Partition& partition, std::span<const engine::LineIndex> indices,
-                       std::optional<std::string> copies,
-                       std::span<const model::Digest> expected_digests, size_t thread_count) {
-  if (!copies) {
-    ASSIGN_OR_RETURN(copies, engine::CorrectLines(partition.store(), indices));
-  }
-  RETURN_IF_ERROR(partition.RepairMemory(indices, *copies));
+                       std::string_view copies, std::span<const model::Digest> expected_digests,
+                       size_t thread_count) {
+  RETURN_IF_ERROR(partition.RepairMemory(indices, copies));
   ThreadPool threads(thread_count);
   const std::vector<model::Digest> digests =
       engine::ComputeRangeDigests(partition.store(), threads);
@@ -27,6 +24,24 @@ Status RepairAndVerify(engine::Partition& partition, std::span<const engine::Lin
   return MakeError(StatusCode::kDataLoss, "cell range {} has an error that its checksums miss",
                    mismatch - digests.begin());
 }
+
+// Advances `state` with the partition. It stops at a step that does not follow `state`.
+Status ApplySteps(engine::Partition& partition, const wire::DeltaReply& reply,
+                  ReplicaState& state) {
+  for (int index = 0; index <= reply.later_steps_size(); ++index) {
+    const wire::DeltaReply& step = index == 0 ? reply : reply.later_steps(index - 1);
+    if (step.after() != state.id || step.state().version() <= state.id.version()) break;
+    RETURN_IF_ERROR(partition.ApplyDeltasBeforeRepair(
+        Version(step.state().version()), {step.deltas().begin(), step.deltas().end()}));
+    state.id = step.state();
+    state.digest = step.digest();
+    std::ranges::transform(state.range_digests, step.range_changes().digest_changes(),
+                           state.range_digests.begin(), std::plus());
+  }
+  return OkStatus();
+}
+
+constexpr std::string_view kPeerOrigin = "of a peer";
 
 }  // namespace
 
@@ -53,12 +68,15 @@ void MemoryRepairer::Start() {
       [this](auto result) {
         repair_->partition = std::move(result.first);
         if (!result.second.ok()) return Finish(result.second.status());
-        if (result.second->empty()) return StartVerification(std::string());
+        if (result.second->empty()) return StartVerification({}, kPeerOrigin);
         repair_->missing_lines = *std::move(result.second);
-        repair_->request_time = kDistantPast;
-        repair_->deadline =
-            environment_.GetTime() + environment_.tuning().storage.transfer_reply_timeout;
+        AwaitLines();
       });
+}
+
+void MemoryRepairer::AwaitLines() {
+  repair_->request_time = kDistantPast;
+  repair_->deadline = environment_.GetTime() + environment_.tuning().storage.transfer_reply_timeout;
 }
 
 void MemoryRepairer::HandleLostState(const wire::StateId& state) {
@@ -69,10 +87,14 @@ TimePoint MemoryRepairer::Advance() {
   if (!repair_) return kDistantFuture;
   const TimePoint now = environment_.GetTime();
   if (now >= repair_->deadline) {
-    environment_.Log(
-        runtime::Severity::kWarning,
-        fmt::format("no peer has sent the lines of version {}", repair_->state.id.version()));
-    StartVerification(std::nullopt);
+    const std::string message =
+        fmt::format("no peer has sent the lines of version {}", repair_->state.id.version());
+    if (repair_->is_catching_up) {
+      Finish(absl::UnavailableError(message + ", or its deltas"));
+      return now;
+    }
+    environment_.Log(runtime::Severity::kWarning, message);
+    StartCorrection();
   }
   // A request without lines only renews the lease.
   if (now >= repair_->request_time) {
@@ -85,20 +107,75 @@ TimePoint MemoryRepairer::Advance() {
     request.mutable_lines()->mutable_indices()->Assign(repair_->missing_lines.begin(),
                                                        repair_->missing_lines.end());
     environment_.Multicast(sources_, message);
+    repair_->refusal_count = 0;
+    if (repair_->needs_deltas && repair_->partition) {
+      *message.mutable_delta_request()->mutable_after() = repair_->state.id;
+      environment_.Multicast(sources_, message);
+    }
   }
   return std::min(repair_->request_time, repair_->deadline);
 }
 
 void MemoryRepairer::HandleReply(wire::StateTransferReply& reply) {
-  if (repair_ && reply.transfer_id() == repair_->transfer_id && !reply.lines().empty() &&
-      reply.lines().size() == repair_->missing_lines.size() * sizeof(engine::CellLine)) {
-    StartVerification(std::move(*reply.mutable_lines()));
+  if (!repair_ || reply.transfer_id() != repair_->transfer_id || !repair_->partition) return;
+  // The peers' delta logs move on meanwhile, so the timeout is not awaited.
+  if (!reply.has_state() && ++repair_->refusal_count == sources_.size() &&
+      !repair_->is_catching_up) {
+    repair_->deadline = kDistantPast;
   }
+  if (reply.state() != repair_->state.id || reply.lines().empty() ||
+      reply.lines().size() != repair_->missing_lines.size() * sizeof(engine::CellLine)) {
+    return;
+  }
+  if (repair_->is_catching_up) {
+    engine::KeepIndependentValues(repair_->partition->store(), repair_->missing_lines,
+                                  *reply.mutable_lines());
+  }
+  StartVerification(std::move(*reply.mutable_lines()), kPeerOrigin);
 }
 
-void MemoryRepairer::StartVerification(std::optional<std::string> copies) {
+void MemoryRepairer::HandleDeltaReply(wire::DeltaReply& reply) {
+  if (!repair_ || !repair_->needs_deltas || !repair_->partition || !reply.has_state() ||
+      reply.after() != repair_->state.id) {
+    return;
+  }
   repair_->deadline = kDistantFuture;
-  const std::string_view origin = copies ? "of a peer" : "that it corrected";
+  repair_->needs_deltas =
+      !(reply.later_steps().empty() ? reply : *reply.later_steps().rbegin()).is_newest();
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kCompute,
+      [partition = std::move(repair_->partition), steps = reply, state = repair_->state]() mutable {
+        Status status = ApplySteps(*partition, steps, state);
+        return std::tuple(std::move(partition), std::move(state), std::move(status));
+      },
+      [this](auto result) {
+        Status status;
+        std::tie(repair_->partition, repair_->state, status) = std::move(result);
+        status.ok() ? AwaitLines() : Finish(std::move(status));
+      });
+}
+
+void MemoryRepairer::StartCorrection() {
+  repair_->deadline = kDistantFuture;
+  runtime::RunJobWithResult(
+      environment_, runtime::JobQueue::kCompute,
+      [partition = std::move(repair_->partition), indices = repair_->missing_lines]() mutable {
+        StatusOr<std::string> copies = engine::CorrectLines(partition->store(), indices);
+        return std::pair(std::move(partition), std::move(copies));
+      },
+      [this](auto result) {
+        repair_->partition = std::move(result.first);
+        if (result.second.ok())
+          return StartVerification(*std::move(result.second), "that it corrected");
+        repair_->is_catching_up = repair_->needs_deltas = true;
+        repair_->missing_lines =
+            engine::AddDependentLines(repair_->partition->store(), repair_->missing_lines);
+        AwaitLines();
+      });
+}
+
+void MemoryRepairer::StartVerification(std::string copies, std::string_view origin) {
+  repair_->deadline = kDistantFuture;
   const size_t line_count = repair_->missing_lines.size();
   runtime::RunJobWithResult(
       environment_, runtime::JobQueue::kCompute,
@@ -106,8 +183,7 @@ void MemoryRepairer::StartVerification(std::optional<std::string> copies) {
        indices = std::exchange(repair_->missing_lines, {}), copies = std::move(copies),
        digests = repair_->state.range_digests,
        thread_count = replica_.threads().thread_count()]() mutable {
-        Status status =
-            RepairAndVerify(*partition, indices, std::move(copies), digests, thread_count);
+        Status status = RepairAndVerify(*partition, indices, copies, digests, thread_count);
         return std::pair(std::move(partition), std::move(status));
       },
       [this, line_count, origin](auto result) {

@@ -14,6 +14,9 @@ namespace neurocut::state {
 // lines of the same state, or corrects single bits if no peer sends those. It then compares every
 // range with its committed digest. A success proves that checksums covered the whole error, so that
 // no step has used a wrong value.
+//
+// If neither works, as after a pause, it applies a peer's deltas until the peers hold its state.
+// A delta adds to the bits of a value, so an error that the checksums miss survives that.
 class MemoryRepairer {
  public:
   // `replica` is open again if `status` is OK. Otherwise `partition` is its corrupt memory.
@@ -32,6 +35,7 @@ class MemoryRepairer {
   // Makes a repair of `state` fail.
   void HandleLostState(const wire::StateId& state);
   void HandleReply(wire::StateTransferReply& reply);
+  void HandleDeltaReply(wire::DeltaReply& reply);
   TimePoint Advance();
 
  private:
@@ -43,10 +47,16 @@ class MemoryRepairer {
     TimePoint request_time = kDistantPast;         // Of the next requests.
     TimePoint deadline = kDistantFuture;           // For missing_lines.
     bool is_state_lost = false;
+    size_t refusal_count = 0;  // Of the last requests for lines.
+    bool is_catching_up = false;
+    bool needs_deltas = false;  // Until it has applied a peer's newest step.
   };
 
-  // Without `copies`, it corrects the missing lines.
-  void StartVerification(std::optional<std::string> copies);
+  void AwaitLines();
+  // Corrects the missing lines without a peer, or else starts to catch up.
+  void StartCorrection();
+  // `origin` describes `copies` for the log.
+  void StartVerification(std::string copies, std::string_view origin);
   void Finish(Status status);
 
   runtime::Environment& environment_;

@@ -1,4 +1,5 @@
 // A server repairs, in place, the memory errors that its checksums expose.
+#include "tests/simulation/admin_scenario.h"
 #include "tests/simulation/unchecked_run.h"
 
 namespace neurocut::simulation {
@@ -113,9 +114,60 @@ TEST_P(OutdatedReplicaRepairTest, SingleBitErrorNeedsNoReplay) {
 
 INSTANTIATE_TEST_SUITE_P(Errors, OutdatedReplicaRepairTest, testing::Values(0, 1, 2));
 
-// This repair needs the lines of the server's own version, which its peers drop during the pause.
+// Overwrites every third line, which includes connections, neurons and invalid values.
+void OverwriteLines(engine::CellStore& store) {
+  for (size_t index = 0; index < store.lines.size(); index += 3) {
+    std::ranges::fill(std::as_writable_bytes(std::span(&store.lines[index], 1)), std::byte{0xfe});
+  }
+}
+
+using MultiBitErrorTest = testing::TestWithParam<void (*)(engine::CellStore&)>;
+INSTANTIATE_TEST_SUITE_P(Errors, MultiBitErrorTest, testing::Values(FlipTwoBits, OverwriteLines),
+                         [](const auto& info) { return std::to_string(info.index); });
+
+// The peers drop the server's version during the pause, but their delta logs reach it.
+TEST_P(MultiBitErrorTest, PausedTrainerNeedsNoReplay) {
+  const auto scenario = [](Simulation& run) {
+    const LogRecorder log(run.cluster);
+    const NodeId server = FindTrainer(run);
+    const Duration pause_duration = run.cluster.tuning().storage.state_retention_duration + 2s;
+    run.cluster.Pause(server, pause_duration);
+    GetParam()(GetStore(run.cluster, server));
+    run.scheduler.RunFor(pause_duration + 10s);
+    EXPECT_EQ(log.CountLines("no peer has sent the lines"), 1);
+    EXPECT_EQ(log.CountLines(kRepairMessage), 1);
+    EXPECT_EQ(log.CountLines(kSuspicionMessage), 0);
+    EXPECT_EQ(log.CountLines(kRecoveryMessage), 0);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    run.ExpectHealth();
+    // The repaired server's next checkpoint must be intact.
+    const uint64_t version = GetHead(run).version();
+    EXPECT_TRUE(
+        run.scheduler.RunUntil([&] { return GetHead(run).checkpoint().version() > version; }, 60s));
+    run.LoseAllPower(1s);
+    run.ExpectService();
+    EXPECT_EQ(log.CountLines("is wrong"), 0);
+  };
+  RunScenario({.partition_count = 1, .tuning = {.storage = {.min_delta_log_bytes = 1 << 20}}},
+              scenario, 1, MakeSmallDenseModel);
+}
+
+TEST(UncoveredErrorTest, CatchUpOfARepairDoesNotHideItsWrongGradients) {
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.partition_count = 1});
+  const NodeId server = CommitWrongStep(run);
+  FlipTwoBits(GetStore(run.cluster, server));
+  const LogRecorder log(run.cluster);
+  TrainDuringPause(run, server, 5s);
+  EXPECT_EQ(log.CountLines("no peer has sent the lines"), 1);
+  EXPECT_EQ(log.CountLines("has an error that its checksums miss"), 1);
+  EXPECT_EQ(log.CountLines(kRepairMessage), 0);
+  EXPECT_TRUE(run.HasReferenceDigest());
+  EXPECT_EQ(run.scheduler.failure(), "");
+}
+
+// The peers drop the server's version during the pause, and their delta logs cover only 2 s.
 // This test expects that known issue, and fails once the error causes no replay or refused score.
-TEST(KnownIssueTest, MultiBitErrorOnAPausedTrainerCausesAReplay) {
+TEST(KnownIssueTest, MultiBitErrorOnATrainerThatIsPausedBeyondTheDeltaLogCausesAReplay) {
   const auto scenario = [](Simulation& run) {
     const LogRecorder log(run.cluster);
     run.scheduler.RunFor(30s);  // Lengthens the replay, so that waiting scores time out.
@@ -127,7 +179,7 @@ TEST(KnownIssueTest, MultiBitErrorOnAPausedTrainerCausesAReplay) {
     EXPECT_EQ(run.clients.TakeCounters().refused_score_count, 0);
     run.scheduler.RunFor(10s);
     EXPECT_EQ(log.CountLines(kRepairMessage), 0);
-    EXPECT_EQ(log.CountLines("no peer has sent the lines"), 1);
+    EXPECT_EQ(log.CountLines(", or its deltas"), 1);
     EXPECT_GT(log.CountLines(kSuspicionMessage), 0);
     EXPECT_GT(log.CountLines(kRecoveryMessage), 0);
     EXPECT_GT(run.clients.counters().refused_score_count, 0);
