@@ -8,10 +8,12 @@
   The source's memory limit still ends the lease of a reader whose job hangs.
 - **Test.** `RecoveryTest.ServerWithASlowDigestRejoinsAfterOneSnapshot` delays the job by 6 s, and fails without the fix. It replaces a test that paused the whole process
   for 6 s after every snapshot, which a digest does not do.
-- **Open: a pause after every snapshot.** A process that is paused that long loses its lease, and copies another snapshot (`ServerThatIsPausedBeyondItsLeaseRejoinsAfterAnotherSnapshot`).
-  If that happens each time, it stays out of the view until the pauses end (`KnownIssueServerThatIsPausedAfterEverySnapshotNeverRejoins`). The source cannot tell a paused reader
+- **A pause after every snapshot.** A process that is paused that long loses its lease, and copies another snapshot (`ServerThatIsPausedBeyondItsLeaseRejoinsAfterAnotherSnapshot`).
+  If that happens each time, it stayed out of the view until the pauses ended. The source cannot tell a paused reader
   from a dead one, and a lease holds the old values of every later step in its memory. So any lease must end, and a longer one only needs a longer pause.
 - **Narrowed** by the [delta log](delta-log.md): the pause must now outlast what the log holds, which for 6 s needs a partition of a few megabytes at most.
 - **Attempt.** With an expired lease kept for 60 s more, within the source's memory limit, that server rejoined. But every reader that dies during a copy then holds up to that limit
   on a healthy source for a minute, and `StateSourceTest.ReleasesTheVersionOfAReaderThatStaysSilent` failed. It was not kept: a server with such pauses would leave the view at the next one.
+- **Fixed later.** The reader asks for a longer lease only after a copy has failed to bring it into the view: 3 s more, then 9 s, and so on up to 381 s, within the source's spare memory.
+  A reader that dies during its first copy therefore holds no more than before (`ServerThatIsPausedAfterEverySnapshotRejoinsWithALongerLease`).
 - **Cost.** Two small messages a second during the digest. No real server has been seen to exceed the allowance.

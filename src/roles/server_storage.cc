@@ -34,6 +34,7 @@ void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
     case wire::Envelope::kDeltaRequest:
       return state_source_.HandleDeltaRequest(sender, message.delta_request());
     case wire::Envelope::kDeltaReply:
+      repairer_.HandleDeltaReply(*message.mutable_delta_reply());
       return synchronizer_.HandleDeltaReply(sender, *message.mutable_delta_reply());
     case wire::Envelope::kStateTransferRequest: {
       const wire::StateTransferRequest& request = message.state_transfer_request();
@@ -54,9 +55,12 @@ void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
       return export_source_.HandleRead(sender, message.export_request());
     case wire::Envelope::kCheckpointWrite:
       return checkpoint_store_.HandleWrite(sender, *message.mutable_checkpoint_write());
-    case wire::Envelope::kCheckpointAck:
-      snapshot_copier_.HandleAck(message.checkpoint_ack());
-      return checkpoint_writer_.HandleAck(sender, message.checkpoint_ack());
+    case wire::Envelope::kCheckpointAck: {
+      const wire::CheckpointAck& ack = message.checkpoint_ack();
+      snapshot_copier_.HandleAck(ack);
+      return checkpoint_writer_.HandleAck(
+          ack.has_relayed_server() ? NodeId(ack.relayed_server()) : sender, ack);
+    }
     default:
       return;
   }
@@ -64,7 +68,9 @@ void ServerStorage::HandleMessage(NodeId sender, wire::Envelope& message) {
 
 void ServerStorage::HandleDesiredState(const wire::DesiredState& desired_state) {
   synchronizer_.HandleDesiredState(desired_state);
-  desired_state_handle_ = replica_.FindCommitted(desired_state.state());
+  desired_state_handle_ = desired_state.sync().keeps_old_states() && replica_.is_open()
+                              ? replica_.oldest()
+                              : replica_.FindCommitted(desired_state.state());
   desired_state_expiry_time_ =
       environment_.GetTime() + environment_.tuning().GetStatusTimeout(environment_.topology());
   state::CheckpointRetention retention(desired_state.retention());
@@ -150,7 +156,9 @@ void ServerStorage::FillStatus(wire::ServerStatus& status) const {
   if (replica_.is_open()) {
     *status.mutable_state() = replica_.newest()->id;
     status.set_digest(replica_.newest()->digest);
-    status.mutable_sync()->set_oldest_version(replica_.oldest_version().value());
+    // A partial replay must not start from a state that the replica is about to leave.
+    status.mutable_sync()->set_oldest_version(
+        synchronizer_.IsResuming() ? UINT64_MAX : replica_.oldest_version().value());
     report.set_connection_count(replica_.partition().connection_count());
     report.set_parameter_bytes(replica_.partition().GetMemoryBytes() +
                                export_source_.GetMemoryBytes());

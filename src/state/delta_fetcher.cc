@@ -41,13 +41,16 @@ TimePoint DeltaFetcher::Advance(bool needs_steps) {
     local_end_version_ = Version();
     if (requested_source_ != environment_.self()) sources_.HandleTimeout(requested_source_);
   }
-  if (!needs_steps || has_failed_ || plan_.sources().empty()) return kDistantFuture;
+  if (!needs_steps || has_failed_) return kDistantFuture;
   const wire::StateId* after = FindRequestedState();
   if (after == nullptr) return kDistantFuture;
   if (Version(after->version()) != refused_version_) sources_.ForgetRefusals();
-  const std::optional<NodeId> source = Version(after->version()) < local_end_version_
-                                           ? environment_.self()
-                                           : sources_.ChooseSource(plan_);
+  const bool is_local = Version(after->version()) < local_end_version_;
+  if (plan_.sources().empty() && (!is_local || plan_.checkpoint_replicas().empty())) {
+    return kDistantFuture;
+  }
+  const std::optional<NodeId> source =
+      is_local ? environment_.self() : sources_.ChooseSource(plan_);
   if (!source) {
     if (now < sources_.GetDeadline()) return sources_.GetDeadline();
     Fail();

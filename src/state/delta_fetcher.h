@@ -23,6 +23,8 @@ class DeltaFetcher {
   bool has_failed() const { return has_failed_; }
   // Whether the replica, which is outside the view, trails a peer by one round trip at most.
   bool IsFollowing() const { return is_following_ && !IsReplyOverdue(); }
+  // Whether this server's own log has further steps. Requires an open replica.
+  bool IsReadingLocalLog() const { return replica_.newest()->version() < local_end_version_; }
 
   void HandlePlan(const wire::SyncPlan& plan);
   void HandleReply(NodeId source, wire::DeltaReply& reply);

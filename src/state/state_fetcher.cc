@@ -119,6 +119,7 @@ wire::Envelope StateFetcher::MakeRequest(const Reader& reader, Range range) cons
     if (has_started()) request.set_chain_id(chain_id_);
   } else {
     request.set_end_cursor(range.end);
+    request.set_lease_extension_ms(options_.lease_extension / 1ms);
   }
   return message;
 }

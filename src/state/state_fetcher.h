@@ -22,7 +22,8 @@ class StateFetcher {
     std::vector<NodeId> sources;         // Not empty. Only one if `reads_checkpoint`.
     std::optional<wire::StateId> state;  // If absent, the newest of the first source.
     bool reads_checkpoint = false;
-    uint64_t end_cursor = 0;  // The partition's DirtyCells::word_count().
+    uint64_t end_cursor = 0;     // The partition's DirtyCells::word_count().
+    Duration lease_extension{};  // See wire::StateTransferRequest.
   };
 
   // Sends the first request. `environment` must outlive this object.

@@ -31,11 +31,13 @@ bool StateSource::RenewDeltaLease(NodeId reader, const wire::StateId& after) {
   const Duration retention = environment_.tuning().storage.state_retention_duration;
   const Duration lag = replica_.GetLag(*state);
   const Duration min_lag = std::min(lag, leases_[reader].min_lag);
-  if (lag - min_lag > retention || ExceedsMemoryLimit(*state)) {
+  const Duration extension = state == replica_.newest() ? Duration() : leases_[reader].extension;
+  if (lag - min_lag > retention + extension || ExceedsMemoryLimit(*state)) {
     leases_.erase(reader);
     return false;
   }
-  leases_[reader] = {std::move(state), environment_.GetTime() + retention, true, min_lag};
+  leases_[reader] = {std::move(state), environment_.GetTime() + retention, true, min_lag,
+                     extension};
   return true;
 }
 
@@ -109,9 +111,11 @@ void StateSource::AnswerStateTransferRequest(NodeId reader,
     reply.set_digest(state->digest);
     const Duration digest_time =
         static_cast<int64_t>(partition.connection_count()) * kDigestTimePerConnection;
-    leases_[reader] = {std::move(state),
-                       environment_.GetTime() +
-                           environment_.tuning().storage.state_retention_duration + digest_time};
+    leases_[reader] = {.state = std::move(state),
+                       .expiry_time = environment_.GetTime() +
+                                      environment_.tuning().storage.state_retention_duration +
+                                      digest_time,
+                       .extension = request.lease_extension_ms() * 1ms};
   }
   environment_.Send(reader, message);
 }
@@ -134,7 +138,11 @@ TimePoint StateSource::Advance() {
 void StateSource::SendDeltas() {
   if (leases_.empty()) return;
   const TimePoint now = environment_.GetTime();
-  std::erase_if(leases_, [now](const auto& entry) { return entry.second.expiry_time < now; });
+  std::erase_if(leases_, [&](const auto& entry) {
+    const Lease& lease = entry.second;
+    return lease.expiry_time < now &&
+           (lease.expiry_time + lease.extension < now || ExceedsMemoryLimit(*lease.state));
+  });
   for (auto& [reader, lease] : leases_) {
     if (!lease.awaits_delta) continue;
     StateHandle next = replica_.FindSuccessor(lease.state->id);

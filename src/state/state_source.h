@@ -37,6 +37,8 @@ class StateSource {
     TimePoint expiry_time;
     bool awaits_delta = false;
     Duration min_lag = Duration::max();  // Over the reader's delta requests since its transfer.
+    // The reader has asked for it, until it has caught up. The memory limit may end it sooner.
+    Duration extension{};
   };
 
   // Returns false if the reader cannot be served from memory.

@@ -9,6 +9,7 @@ namespace {
 
 // Restoring a chunk takes about 0.2 ms.
 constexpr size_t kChunksPerThread = 4;
+constexpr int kMaxLeaseDoublingCount = 7;
 
 }  // namespace
 
@@ -49,6 +50,7 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
     ObserveCommittedVersion(Version(desired_state.state().version()));
   }
   if (replica_.FindCommitted(desired_state.state())) has_been_current_ = true;
+  if (has_been_current_ && desired_state.sync().is_in_view()) peer_transfer_count_ = 0;
 }
 
 void Synchronizer::ReviewTransfer(const wire::SyncPlan& plan) {
@@ -115,6 +117,10 @@ bool Synchronizer::ChooseRequest() {
   const wire::DesiredState& desired_state = *desired_state_;
   const bool has_sources = !desired_state.sync().sources().empty();
   if (!desired_state.sync().is_restoring()) {
+    if (!has_sources && !desired_state.sync().checkpoint_replicas().empty()) {
+      if (!check_replica_()) return false;
+      ResumeFromOwnFiles();
+    }
     if (!has_sources || (replica_.is_open() && !fetcher_.has_failed())) return true;
     // In the view, further training passes would keep the check from ending.
     if (!desired_state.sync().is_in_view() && !check_replica_()) return false;
@@ -164,6 +170,23 @@ void Synchronizer::ChooseTransfer() {
   } else if (result == ResumeProbe::Result::kRefused) {
     probe_.reset();
     StartPeerTransfer();
+  }
+}
+
+void Synchronizer::ResumeFromOwnFiles() {
+  if (!replica_.is_open()) return;
+  const Version version = replica_.newest()->version();
+  const auto checkpoint =
+      checkpoints_.FindNewestState(environment_.topology().GetPartition(environment_.self()));
+  if (checkpoint && Version(checkpoint->version()) > version &&
+      checkpoint->version() <= desired_state_->state().version() &&
+      std::exchange(resumed_checkpoint_, *checkpoint) != *checkpoint) {
+    return StartCheckpointTransfer(environment_.self(), *checkpoint);
+  }
+  const auto last_state = log_.FindLastState(version);
+  if (last_state && last_state->version() <= desired_state_->state().version() &&
+      std::exchange(resumed_log_state_, *last_state) != *last_state) {
+    fetcher_.Reset(Version(last_state->version()));
   }
 }
 
@@ -268,6 +291,9 @@ void Synchronizer::StartPeerTransfer() {
         sources[static_cast<int>((source_rotation_ + offset) % sources.size())]);
   }
   if (desired_state_->sync().is_restoring()) options.state = desired_state_->state();
+  // A pause may have outlasted the lease of each earlier transfer.
+  options.lease_extension = environment_.tuning().storage.state_retention_duration *
+                            ((1 << std::min(peer_transfer_count_, kMaxLeaseDoublingCount)) - 1);
   StartTransfer(std::move(options));
 }
 
@@ -289,7 +315,9 @@ void Synchronizer::HandleStateTransferReply(wire::StateTransferReply& reply) {
   if (!transfer_) return;
   const bool had_started = transfer_->has_started();
   transfer_->HandleReply(reply);
-  if (!had_started && transfer_->has_started()) PrepareOverwrite();
+  if (had_started || !transfer_->has_started()) return;
+  if (!transfer_->reads_checkpoint()) ++peer_transfer_count_;
+  PrepareOverwrite();
 }
 
 void Synchronizer::PrepareOverwrite() {

@@ -35,6 +35,8 @@ class Synchronizer {
   // See wire::SyncStatus.
   bool IsFollowing() const { return fetcher_.IsFollowing(); }
   bool IsLagging() const;
+  // Whether the open replica is about to advance from its own files.
+  bool IsResuming() const { return fetcher_.IsReadingLocalLog(); }
 
   // `version` is that of a committed state which the view holds.
   void ObserveCommittedVersion(Version version);
@@ -68,6 +70,8 @@ class Synchronizer {
   bool ChooseRequest();
   // Starts the transfer that a replica needs outside a restore, once it knows from where.
   void ChooseTransfer();
+  // Loads the newest own checkpoint, and then the own delta log, for a partial replay.
+  void ResumeFromOwnFiles();
   bool HasLocalCheckpoint(const wire::StateId& state) const;
   bool IsInView() const { return desired_state_ && desired_state_->sync().is_in_view(); }
   bool IsBehindView() const;
@@ -114,12 +118,16 @@ class Synchronizer {
   int stalled_transfer_count_ = 0;  // Likewise.
   // Outside a restore each process tries that once, because its disk may hang.
   bool has_tried_local_checkpoint_ = false;
+  // The last states that ResumeFromOwnFiles has tried to reach.
+  wire::StateId resumed_checkpoint_;
+  wire::StateId resumed_log_state_;
   // Until the first transfer or reload. After a memory error, the own files may be its cause.
   bool may_resume_ = true;
   std::optional<ResumeProbe> probe_;  // Until its result, or the end of the load that it confirms.
   // Whether the open replica has been up to date. A restarted server is not merely lagging.
   bool has_been_current_ = false;
-  Version committed_version_;  // The newest that the view is known to hold.
+  int peer_transfer_count_ = 0;  // Those that have started since the replica was last up to date.
+  Version committed_version_;    // The newest that the view is known to hold.
   uint64_t source_rotation_;
   // After a failed transfer, the next one waits until then.
   TimePoint retry_time_ = kDistantPast;

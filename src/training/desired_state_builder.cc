@@ -16,6 +16,7 @@ wire::Envelope DesiredStateBuilder::BuildDesiredState(NodeId server,
   desired_state.set_epoch(epoch_.value());
   *desired_state.mutable_state() = replicas_.state();
   desired_state.mutable_sync()->set_is_in_view(replicas_.view().Contains(server));
+  desired_state.mutable_sync()->set_keeps_old_states(!replicas_.is_every_partition_covered());
   for (const NodeId source : ChooseSources(server))
     desired_state.mutable_sync()->add_sources(source.value());
   if (head != nullptr) {

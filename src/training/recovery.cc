@@ -51,6 +51,7 @@ void Recovery::UpdateUnverifiedSteps() {
 
 bool Recovery::Supervise(const wire::Record& head) {
   UpdateUnverifiedSteps();
+  needs_local_resume_ = false;
   if (NeedsUnverifiedRecord(head)) return false;
   if (has_partial_replay_diverged_) return StartRestore(head);
   const std::vector<PartitionId> uncovered = replicas_.ListUncoveredPartitions();
@@ -66,6 +67,10 @@ bool Recovery::Supervise(const wire::Record& head) {
   }
   covered_time_.reset();
   if (!held_versions_.empty()) {
+    // A stale report may have caused the failure, and a restore would undo the replayed steps.
+    const runtime::Tuning& tuning = environment_.tuning();
+    fresh_report_time_ = environment_.GetTime() +
+                         tuning.GetStatusInterval(environment_.topology()) + tuning.link_timeout;
     ReturnToHead(head);
     return true;
   }
@@ -81,14 +86,23 @@ bool Recovery::Supervise(const wire::Record& head) {
         stalled_restore_count_);
     detail_.clear();
     if (IsAvailable(checkpoint, uncovered, stall_timeout)) return false;
-  } else if (!is_rolling_back_ && !IsStateLost(uncovered)) {
+  } else if (!is_rolling_back_ &&
+             (!IsStateLost(uncovered) || environment_.GetTime() < fresh_report_time_)) {
     return false;
   }
   const bool was_restoring = is_restoring_;
   if (is_rolling_back_) {
     CancelRollback(head);
   } else if (!StartRestore(head)) {
-    return false;
+    // After a memory error, the servers' files may have wrong gradients too.
+    if (!unverified_steps_ids_.empty()) return false;
+    needs_local_resume_ = !is_active();
+    // The disks have hung since before the restore, which has thus left these groups intact.
+    if (!is_restoring_ || !HoldHeadState(uncovered, head) ||
+        environment_.GetTime() < restore_start_time_ + environment_.tuning().storage.disk_timeout) {
+      return false;
+    }
+    ReturnToHead(head);
   }
   if (was_restoring) ++stalled_restore_count_;
   return true;
@@ -171,6 +185,17 @@ bool Recovery::IsStateLost(const std::vector<PartitionId>& partitions) {
         std::ranges::none_of(members, [this](NodeId member) { return MaySupplyState(member); });
   }
   return is_lost;
+}
+
+bool Recovery::HoldHeadState(const std::vector<PartitionId>& partitions,
+                             const wire::Record& head) const {
+  return std::ranges::all_of(partitions, [&](PartitionId partition) {
+    return std::ranges::any_of(
+        environment_.topology().ListGroupMembers(partition), [&](NodeId server) {
+          const wire::ServerStatus* status = replicas_.FindStatus(server);
+          return status != nullptr && status->has_state() && status->state() == head.state();
+        });
+  });
 }
 
 void Recovery::UpdateWorkingDiskTimes() {
@@ -310,6 +335,10 @@ void Recovery::FinishRestoreIfReady(const wire::Record& head) {
 void Recovery::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
   if (const auto found = verified_steps_ids_.find(server); found != verified_steps_ids_.end()) {
     desired_state.mutable_scrub()->set_verified_steps_id(found->second);
+  }
+  if (needs_local_resume_ && !desired_state.sync().is_in_view() &&
+      desired_state.sync().sources().empty()) {
+    desired_state.mutable_sync()->add_checkpoint_replicas(server.value());
   }
   if (!is_restoring_) return;
   desired_state.mutable_sync()->set_is_restoring(true);

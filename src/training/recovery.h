@@ -106,6 +106,8 @@ class Recovery {
   // The servers of `partition` that may join the view, and are connected to one of `sources`.
   std::vector<NodeId> ListConnectedMembers(PartitionId partition,
                                            std::span<const NodeId> sources) const;
+  // Whether each of `partitions` has a server that still holds the state of `head`.
+  bool HoldHeadState(const std::vector<PartitionId>& partitions, const wire::Record& head) const;
   void UpdateWorkingDiskTimes();
   // A stalled disk counts if it was seen to work within `max_stall_duration`.
   bool IsAvailable(const wire::Checkpoint& checkpoint, const std::vector<PartitionId>& partitions,
@@ -134,6 +136,7 @@ class Recovery {
   // The state that the last partial replays were to reach, and their number.
   wire::StateId partial_replay_state_;
   int partial_replay_count_ = 0;
+  TimePoint fresh_report_time_ = kDistantPast;  // No restore follows a failed one before this.
   // The first version that replays from checkpoint_ to another digest than was committed.
   std::optional<uint64_t> diverged_version_;
   std::map<uint64_t, model::Digest> replayed_digests_;  // By the version of the step.
@@ -146,6 +149,8 @@ class Recovery {
   std::map<NodeId, uint64_t> unverified_steps_ids_;
   std::map<NodeId, uint64_t> replayed_steps_ids_;
   std::map<NodeId, uint64_t> verified_steps_ids_;
+  // No checkpoint can be restored, so the groups that lack the state resume from their own files.
+  bool needs_local_resume_ = false;
   bool is_rolling_back_ = false;
   bool is_restoring_ = false;
   TimePoint restore_start_time_;

@@ -1,5 +1,6 @@
 // Partial faults that last, in arrangements that random seeds rarely draw.
 #include "tests/simulation/scenario.h"
+#include "tests/simulation/unchecked_run.h"
 
 namespace neurocut::simulation {
 namespace {
@@ -85,17 +86,50 @@ TEST(LastingFaultTest, QuickRestartOfAGroupBesideHungCheckpointDisksRecovers) {
   RunScenario({.replica_count = 6}, run_scenario, 4);
 }
 
-// After 4 s the other group has dropped those states, and a full replay needs every partition's
-// checkpoint. This test expects that known issue, and fails once scores are served.
-TEST(KnownIssueTest, RestartOfAGroupBesideHungCheckpointDisksStopsScores) {
-  // In about one of six seeds, a new writer stores the checkpoint just before the recovery starts.
-  bool has_outage = false;
-  const auto run_scenario = [&](Simulation& run) {
-    if (has_outage) return;
-    has_outage = RestartGroupBesideHungCheckpointDisks(run, 4s).served_score_count == 0;
+// The group resumes from its own files, while the other one keeps its last states.
+TEST(LastingFaultTest, SlowRestartOfAGroupBesideHungCheckpointDisksRecovers) {
+  const auto run_scenario = [](Simulation& run) {
+    const auto counters = RestartGroupBesideHungCheckpointDisks(run, 4s);
+    EXPECT_GT(counters.served_score_count, 0);
+    EXPECT_EQ(counters.refused_score_count, 0);
+    EXPECT_GT(counters.acknowledged_batch_count, 0);
   };
   RunScenario({.replica_count = 6}, run_scenario, 4);
-  EXPECT_TRUE(has_outage);
+}
+
+// Returns just after a checkpoint, once no recovery can start from the initial network.
+void WaitForFallback(Simulation& run) {
+  const auto has_fallback = [&] {
+    return !runtime::IsInitialState(run.cluster.decision().record().previous_checkpoint().state());
+  };
+  EXPECT_TRUE(run.scheduler.RunUntil(has_fallback, 60s));
+}
+
+// A full replay needs every partition's checkpoint. This test expects that known issue, and fails
+// once scores are served.
+TEST(KnownIssueTest, GroupWithoutItsDeltaLogsBesideHungCheckpointDisksStopsScores) {
+  const auto run_scenario = [](Simulation& run) {
+    WaitForFallback(run);
+    EXPECT_EQ(RestartGroupBesideHungCheckpointDisks(run, 4s).served_score_count, 0);
+  };
+  RunScenario({.replica_count = 6,
+               .checkpoint_interval = 15s,
+               .tuning = {.storage = {.min_delta_log_bytes = 0}}},
+              run_scenario, 1);
+}
+
+// The restore starts before the disks count as stalled, and is given up.
+TEST(LastingFaultTest, RestoreThatHungCheckpointDisksBlockGivesWayToAPartialReplay) {
+  const auto run_scenario = [](Simulation& run) {
+    WaitForFallback(run);
+    const LogRecorder log(run.cluster);
+    RestartGroupBesideHungCheckpointDisks(run, 100ms);
+    EXPECT_EQ(log.CountLines("recovered version"), 1);
+  };
+  RunScenario({.replica_count = 6,
+               .checkpoint_interval = 15s,
+               .tuning = {.storage = {.min_delta_log_bytes = 1 << 20}}},
+              run_scenario, 1);
 }
 
 }  // namespace

@@ -214,12 +214,11 @@ TEST(RecoveryTest, ServerThatIsPausedAfterEverySnapshotRejoinsIfTheDeltaLogCover
   RunScenario(MakeDeltaLogOptions(1 << 20), run_scenario, 1);
 }
 
-// journal/bug-slow-digest-prevents-rejoin.md
-TEST(RecoveryTest, KnownIssueServerThatIsPausedAfterEverySnapshotNeverRejoins) {
+TEST(RecoveryTest, ServerThatIsPausedAfterEverySnapshotRejoinsWithALongerLease) {
   const auto run_scenario = [](Simulation& run) {
     int copy_count = 0;
-    EXPECT_FALSE(RejoinWithPauses(run, /*paused_copy_count=*/INT_MAX, copy_count));
-    EXPECT_GE(copy_count, 4);
+    EXPECT_TRUE(RejoinWithPauses(run, /*paused_copy_count=*/INT_MAX, copy_count));
+    EXPECT_LE(copy_count, 3);
   };
   RunScenario(MakeDeltaLogOptions(0), run_scenario, 1);
 }
