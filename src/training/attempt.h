@@ -23,6 +23,8 @@ struct AttemptPlan {
   runtime::ServerSet view;             // It covers every partition.
   runtime::ServerSet lagging_servers;  // Those of `view` that have not confirmed the base.
   runtime::ServerSet scorers;          // The servers that the gateways prefer.
+  // Those of `view` without which some gateway could not score. They get longer to answer.
+  runtime::ServerSet sole_servers;
   // Whether every participant must prepare the result, instead of a quorum of each group.
   bool awaits_every_replica = true;
   // Whether the servers keep the gradients of each execution apart, so that passes can be repeated.

@@ -49,6 +49,8 @@ void AttemptRunner::StartAttempt(AttemptPlan plan) {
   plan.id = plan.first_id = parts_.committer.AllocateAttemptId();
   plan.view = parts_.replicas.view();
   plan.scorers = ListScorers(parts_.environment.topology(), parts_.roles);
+  // After a failure, training must not wait for them again.
+  if (failed_attempt_count_ == 0) plan.sole_servers = parts_.replicas.ListSoleServers();
   const bool is_large_batch = IsSingleLargeBatch(plan.batches, parts_.environment.tuning());
   plan.awaits_every_replica = plan.is_replay || plan.batches.empty() || is_large_batch;
   // A slow server lags most of the time, so the selection must also see those that do.

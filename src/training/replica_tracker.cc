@@ -154,6 +154,22 @@ bool ReplicaTracker::IsNeededByGateway(NodeId server) const {
   return false;
 }
 
+runtime::ServerSet ReplicaTracker::ListSoleServers() const {
+  const runtime::Topology& topology = environment_.topology();
+  runtime::ServerSet servers;
+  for (const NodeId gateway : topology.gateways) {
+    // A gateway watches every group, so it reports its broken links itself.
+    if (!connectivity_.reports().IsReporting(gateway)) continue;
+    for (const NodeId peer : links().GetUnreachableNodes(gateway).ListServers()) {
+      if (!topology.IsServer(peer) || !view_.Contains(peer)) continue;
+      const std::vector<NodeId> members = links().SelectConnected(
+          gateway, view_.ListGroupMembers(topology, topology.GetPartition(peer)));
+      if (members.size() == 1) servers.Insert(members.front());
+    }
+  }
+  return servers;
+}
+
 bool ReplicaTracker::IsFaulty(NodeId server) const {
   return HasFault(server) && !IsNeededByGateway(server);
 }

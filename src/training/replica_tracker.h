@@ -42,6 +42,8 @@ class ReplicaTracker {
   // The server's last report, or nullptr if it is not recent.
   const wire::ServerStatus* FindStatus(NodeId server) const;
   bool AreAllReporting() const;
+  // The servers of the view that are the only one of their group that some gateway reaches.
+  runtime::ServerSet ListSoleServers() const;
   // That of state() when the server's present process first reported to this coordinator.
   Version GetFirstReportVersion(NodeId server) const {
     return servers_[server].first_report_version;

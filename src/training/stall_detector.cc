@@ -173,6 +173,10 @@ void StallDetector::RequestSecondObservers(std::span<const NodeId> unresponsive_
 
 // Removing the last server of a partition cannot help the step.
 bool StallDetector::HasResponsiveStandby(NodeId server) const {
+  if (plan_.sole_servers.Contains(server) &&
+      detector_.GetSilence(server) < detector_.tuning().GetReplyTimeout()) {
+    return false;
+  }
   const runtime::Topology& topology = detector_.topology();
   return std::ranges::any_of(
       topology.ListGroupMembers(topology.GetPartition(server)), [&](NodeId member) {

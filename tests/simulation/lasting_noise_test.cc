@@ -9,7 +9,7 @@ namespace {
 
 // A stall removes a server or replaces the coordinator, and what remains has broken links.
 TEST(LastingNoiseTest, KnownIssueStallsBesideBrokenLinksInterruptService) {
-  ExpectKnownViolation(14, [](uint64_t seed) {
+  ExpectKnownViolation(40, [](uint64_t seed) {
     Simulation run(seed, MakeDenseModel(/*layer_count=*/2, /*layer_size=*/6),
                    {.partition_count = 2, .replica_count = 3, .gateway_count = 3});
     run.clients.AddScorer(500ms);

@@ -1,8 +1,14 @@
-// Faults that stall every attempt, because no server can replace the failed ones.
+// Faults that stall attempts, and in which no server can replace the failed ones.
+#include <gmock/gmock.h>
+
 #include "tests/simulation/scenario.h"
 
 namespace neurocut::simulation {
 namespace {
+
+using testing::Contains;
+using testing::Not;
+using testing::StartsWith;
 
 class LogRecorder final : public Observer {
  public:
@@ -65,6 +71,21 @@ TEST(StalledAttemptTest, PausedGroupCostsTheOtherGroupsNoServer) {
     }
   };
   RunScenario({.partition_count = 4, .replica_count = 3}, run_scenario, /*default_seed_count=*/12);
+}
+
+// Its standby could train, but could not serve that gateway.
+TEST(StalledAttemptTest, OnlyServerThatAGatewayReachesOutlastsShortPauses) {
+  RunScenario({.partition_count = 1, .replica_count = 2}, [](Simulation& run) {
+    const NodeId gateway = run.cluster.topology().GetGateway(0);
+    run.cluster.network().AddCut({gateway}, {NodeId(1)}, CutKind::kDrop, 25s);
+    run.scheduler.RunFor(5s);
+    const LogRecorder log(run.cluster);
+    for (int count = 0; count < 15; ++count) {
+      run.cluster.Pause(NodeId(0), 400ms);
+      run.scheduler.RunFor(run.scheduler.DrawDuration(900ms, 1200ms));
+    }
+    EXPECT_THAT(log.lines(), Not(Contains(StartsWith("removed server-0"))));
+  });
 }
 
 }  // namespace
