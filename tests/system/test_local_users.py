@@ -9,7 +9,13 @@ import socket
 
 import pytest
 from harness.admin import ACTIONS_PATH
-from harness.processes import TIMEOUT_SECONDS, get_error_output, run_neurocut, wait_until
+from harness.processes import (
+    TIMEOUT_SECONDS,
+    get_error_output,
+    is_stopped,
+    run_neurocut,
+    wait_until,
+)
 from harness.workload import PROBE_ROWS, make_batch
 from test_security import HTTP_ROUTES
 
@@ -55,9 +61,10 @@ def test_batch_of_a_closed_connection_does_not_get_the_rights_of_root(start_clus
     """The kernel reports user 0 for a socket that its process has closed."""
     cluster = start_cluster(servers=1)
     gateway, node = cluster.get_gateway(), cluster.list_node_configs("gateway")[0]
-    with cluster.pause_node(node["name"]), switch_to_other_user():
+    with cluster.pause_node(node["name"]):
+        wait_until(lambda: is_stopped(cluster.get_pid(node["name"])), "the gateway has stopped")
         connection = http.client.HTTPConnection(node["host"], node["http_port"])
-        with contextlib.closing(connection):
+        with switch_to_other_user(), contextlib.closing(connection):
             connection.request("POST", "/v1/train", json.dumps(make_batch(0)))
 
     def list_train_responses():
@@ -87,11 +94,15 @@ def test_links_refuse_other_local_users(start_cluster):
         supervisor_pid = cluster.get_supervisor_pid()
         os.kill(supervisor_pid, signal.SIGSTOP)
         stack.callback(os.kill, supervisor_pid, signal.SIGCONT)
+        wait_until(lambda: is_stopped(supervisor_pid), "the supervisor has stopped")
         cluster.signal_node(server["name"], signal.SIGKILL)
-        with switch_to_other_user():
-            address = server["host"], server["port"]
-            listener = wait_until(lambda: socket.create_server(address), "the port is free")
-            stack.enter_context(listener).settimeout(TIMEOUT_SECONDS)
+
+        def open_listener():
+            with switch_to_other_user(), contextlib.suppress(OSError):
+                return socket.create_server((server["host"], server["port"]))
+
+        listener = stack.enter_context(wait_until(open_listener, "the port is free"))
+        listener.settimeout(TIMEOUT_SECONDS)
         text = f"failed: {refusal}"
 
         def is_refused():
