@@ -12,7 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
-from harness.workload import PROBE_ROWS, make_batch
+from harness.workload import PAYMENT_MODEL, PROBE_ROWS, make_batch
 from neurocut import Client, NeurocutError, Producer, SparseRow
 from neurocut.rows import encode_rows
 from neurocut.transport import Gateway
@@ -186,6 +186,33 @@ def test_producer_goes_on_after_an_invalid_batch_whose_response_was_lost(
     with pytest.raises(NeurocutError, match="invalid_argument"):
         producer.send_batch({"amount": "12,50"}, [0])
     assert producer.send_batch({"amount": 12.5}, [0]).sequence == 0
+
+
+def test_producer_accepts_another_batch_after_a_guard_refusal(start_cluster, tmp_path, monkeypatch):
+    model_path = tmp_path / "guarded.toml"
+    model_path.write_text(PAYMENT_MODEL + "[guards]\nmax_positive_run = 150\n")
+    client = Client(start_cluster(model=model_path, servers=1).list_urls())
+    producer = Producer(client, "ledger")
+    rows = make_batch(0, 200)["transactions"]
+
+    def reset_connection(*_arguments, **_options):
+        raise NeurocutError("unavailable", "connection reset", may_be_applied=True)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "train_batch", reset_connection)
+        with pytest.raises(NeurocutError, match="connection reset"):
+            producer.send_batch(rows, [1] * 200)
+    with pytest.raises(NeurocutError, match="label_run_exceeded"):
+        producer.send_batch(rows, [1] * 200)
+    assert producer.send_batch(rows, [0, 1] * 100).sequence == 0
+
+
+def test_python_client_claims_an_empty_range_on_raw_inputs(start_cluster, tmp_path):
+    model_path = tmp_path / "raw.toml"
+    model_path.write_text("[network]\nneurons = 5000\n")
+    with Client(start_cluster(model=model_path, servers=1).list_urls()) as client:
+        client.train_batch("payments", 0, [], [], last_sequence=9)
+        assert client.get_applied_sequences("payments") == [range(10)]
 
 
 def test_installs_from_a_wheel_and_from_a_git_url(tmp_path):

@@ -15,6 +15,7 @@ FINAL_BATCH_CODES = frozenset(
         "batch_conflict",
         "batch_content_unknown",
         "batch_rolled_back",
+        "label_run_exceeded",
     }
 )
 

@@ -219,8 +219,10 @@ def encode_row(row: Row, is_canonical_category: Callable[[str], bool]) -> dict[s
 def encode_rows(
     rows: Rows, is_canonical_category: Callable[[str], bool] = lambda _name: False
 ) -> dict[str, object]:
-    """Returns the member of a request body that holds `rows`."""
+    """Returns the member of a request body that holds `rows`, or no member if there is no row."""
     row_list = list(iterate_rows(rows))
+    if not row_list:
+        return {}
     are_sparse = {isinstance(row, SparseRow) for row in row_list}
     if len(are_sparse) > 1:
         raise TypeError("rows must be all mappings or all SparseRow")
