@@ -320,15 +320,25 @@ void BatchForwarder::WriteQueuedBatches(WriteQueue& queue) {
             request.byte_count < runtime::kMinLargeMessageBytes);
   };
   std::vector<Request*> requests;
-  for (uint64_t byte_count = 0; const auto& [finish_time, request_id] : queue.entries) {
+  uint64_t write_byte_count = 0;
+  for (const auto& [finish_time, request_id] : queue.entries) {
     Request& request = requests_.at(request_id);
     const Request* previous = requests.empty() ? nullptr : requests.back();
-    if (byte_count >= kMaxWriteBytes || (is_large_queue && may_overtake(request, previous))) break;
-    byte_count += request.byte_count;
+    if (write_byte_count >= kMaxWriteBytes || (is_large_queue && may_overtake(request, previous))) {
+      break;
+    }
+    write_byte_count += request.byte_count;
     // Its finish time would put a new small batch behind all others of this one's size.
     queue.virtual_time = std::max(queue.virtual_time + request.byte_count / queue.entries.size(),
                                   finish_time - request.byte_count);
     requests.push_back(&request);
+  }
+  const bool is_large_write = is_large_queue && write_byte_count >= kMinLargeBatchBytes;
+  if (is_large_write) {
+    const uint32_t lifetime_scale = EstimateLifetimeScale(write_byte_count);
+    for (Request* request : requests) {
+      request->lifetime_scale = std::max(request->lifetime_scale, lifetime_scale);
+    }
   }
   for (size_t begin = 0, end = 0; begin < requests.size(); begin = end) {
     for (size_t byte_count = 0; end < requests.size() && byte_count < kTargetSegmentBytes; ++end) {
@@ -337,6 +347,7 @@ void BatchForwarder::WriteQueuedBatches(WriteQueue& queue) {
     WriteSegment(std::span(requests).subspan(begin, end - begin));
     queue.last_message = requests[begin]->segment;
   }
+  if (is_large_write) large_write_ = {queue.last_message, write_byte_count, GetKnownVersion()};
 }
 
 void BatchForwarder::WriteSegment(std::span<Request* const> requests) {
@@ -364,6 +375,23 @@ void BatchForwarder::WriteSegment(std::span<Request* const> requests) {
     request->submission.set_last_version(last_version);
     ScheduleRewrite(*request);
   }
+}
+
+uint32_t BatchForwarder::EstimateLifetimeScale(uint64_t byte_count) const {
+  // The factor 2 allows for a varying rate of steps.
+  const uint64_t version_count =
+      2 * large_write_.version_count * byte_count / large_write_.byte_count;
+  return std::min<uint64_t>(
+      1 + version_count / environment_.tuning().steps.segment_lifetime_versions,
+      kMaxSegmentLifetimeScale);
+}
+
+// The measurement outlasts the request, so a resend after a timeout gets a sufficient lifetime.
+void BatchForwarder::MeasureLargeWrite() {
+  const auto message = large_write_.last_message.lock();
+  if (!message || !segments_.IsSending(*message)) return;
+  large_write_.version_count = std::max(GetKnownVersion(), large_write_.start_version).value() -
+                               large_write_.start_version.value();
 }
 
 void BatchForwarder::HandleSegmentStored(NodeId controller, const wire::SegmentId& id) {
@@ -460,6 +488,7 @@ bool BatchForwarder::HasBacklog() const {
 }
 
 TimePoint BatchForwarder::Advance() {
+  MeasureLargeWrite();
   ExpireRequests();
   SubmitBatches();
   const TimePoint write_time = WriteSegments();

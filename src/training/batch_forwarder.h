@@ -88,6 +88,13 @@ class BatchForwarder {
     wire::Submission submission;
     bool is_stored = false;
   };
+  // The newest write of large_queue_.
+  struct LargeWrite {
+    std::weak_ptr<const wire::Envelope> last_message;
+    uint64_t byte_count = 1;
+    Version start_version;
+    uint64_t version_count = 0;  // The versions that have committed while the links sent it.
+  };
   using RequestMap = std::map<uint64_t, Request>;
 
   WriteQueue& ChooseQueue(const std::string& producer_id, size_t byte_count);
@@ -103,6 +110,9 @@ class BatchForwarder {
   // Writes the first requests of `queue`, unless its links are busy.
   void WriteQueuedBatches(WriteQueue& queue);
   void WriteSegment(std::span<Request* const> requests);
+  // The lifetime scale for a write of `byte_count` bytes at the rate of large_write_.
+  uint32_t EstimateLifetimeScale(uint64_t byte_count) const;
+  void MeasureLargeWrite();
   void ExpireRequests();
   void DropTimedOutWrite();
   // Has no effect unless timed_out_write_ has the same batch.
@@ -124,6 +134,7 @@ class BatchForwarder {
   WriteQueue small_queue_;
   WriteQueue large_queue_;
   std::optional<TimedOutWrite> timed_out_write_;
+  LargeWrite large_write_;
   size_t writing_large_queue_count_ = 0;            // Requests of large_queue_ in Phase::kWriting.
   absl::flat_hash_map<std::string, Usage> usages_;  // Of the producers in requests_.
   // A producer that has found the coordinator's backlog full may only replace its answered requests

@@ -120,6 +120,7 @@ class BatchWriteTest : public testing::Test {
         submission_counts_.push_back(message.submissions().submissions_size());
       }
       if (!message.has_segment() || controller != topology_.GetController(0)) continue;
+      lifetime_versions_ = message.segment().last_version() - version_;
       runtime::SetSegmentKey(segment_ids_.emplace_back(),
                              runtime::GetSegmentKey(message.segment()));
       for (const wire::Batch& batch : message.segment().batches()) {
@@ -127,6 +128,22 @@ class BatchWriteTest : public testing::Test {
       }
     }
     return sequences;
+  }
+
+  // The links send a large batch for 12 s, while `version_count` versions commit. Its request
+  // times out meanwhile, and is then resent.
+  void ResendAfterSlowWrite(uint64_t version_count) {
+    for (const NodeId node : topology_.ListControllers()) environment_.StallLink(node);
+    TrainBatch("wide", kLargeBytes);
+    EXPECT_THAT(ListWrittenSequences(), ElementsAre(0));
+    for (int count = 0; count < 12; ++count) {
+      version_ += version_count / 12;
+      EXPECT_THAT(ListWrittenSequences(1s), IsEmpty());
+    }
+    for (const NodeId node : topology_.ListControllers()) environment_.DrainLink(node);
+    next_sequence_ = 0;
+    TrainBatch("wide", kLargeBytes);
+    EXPECT_THAT(ListWrittenSequences(), ElementsAre(0));
   }
 
   void StoreSegments() {
@@ -142,6 +159,7 @@ class BatchWriteTest : public testing::Test {
   const replication::CoordinatorLocator locator_{topology_};
   BatchForwarder forwarder_{environment_, locator_, versions_};
   uint64_t version_ = 0;
+  uint64_t lifetime_versions_ = 0;  // Of the last segment.
   uint64_t next_sequence_ = 0;
   int refusal_count_ = 0;
   std::vector<wire::SegmentId> segment_ids_;
@@ -218,6 +236,22 @@ TEST_F(BatchWriteTest, ResendContinuesTheWriteOfALargeBatchThatTimedOut) {
   resend_batch(kLargeBytes);
   EXPECT_THAT(ListWrittenSequences(), IsEmpty());
   EXPECT_THAT(submission_counts_, ElementsAre(1));
+}
+
+TEST_F(BatchWriteTest, LifetimeOfALargeSegmentFollowsThePreviousWrite) {
+  ResendAfterSlowWrite(1200);
+  EXPECT_GT(lifetime_versions_, 1300);
+  for (const size_t byte_count : {kSmallBytes, kLargeBytes}) {
+    StoreSegments();
+    TrainBatch("other", byte_count);
+    EXPECT_THAT(ListWrittenSequences(), testing::SizeIs(1));
+    EXPECT_EQ(lifetime_versions_, environment_.tuning().steps.segment_lifetime_versions);
+  }
+}
+
+TEST_F(BatchWriteTest, KnownIssueWriteOfOver2048VersionsOutlastsItsSegment) {
+  ResendAfterSlowWrite(2400);
+  EXPECT_LT(lifetime_versions_, 2400);
 }
 
 TEST_F(BatchWriteTest, SubmissionsAreDividedAmongMessages) {
