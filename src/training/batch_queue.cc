@@ -134,7 +134,8 @@ void BatchQueue::Submit(NodeId gateway, wire::Submissions& submissions, uint64_t
                         batch.content_hash(),
                         submission.encoded_content_hash(),
                         submission.returns_logits(),
-                        Conditions(batch)};
+                        Conditions(batch),
+                        submission.label_runs().is_complete()};
     BatchKey key(batch.producer_id(), batch.sequence());
     const uint64_t connection_id = submission.connection_id() != 0 ? submission.connection_id()
                                                                    : HashBytes(batch.producer_id());
@@ -405,8 +406,7 @@ void BatchQueue::UpdateLabelRuns(LabelRunAdmission label_runs) {
       admitted.push_back(std::move(batch));
     } else if (label_runs_.IsNeverAdmitted(batch) ||
                environment_.GetTime() >= *batch.first_hold_time + kMaxLabelRunDelay) {
-      Reject(unassigned_answers_, batch.header, wire::Outcome::LABEL_RUN_EXCEEDED,
-             GetMessage(status));
+      RejectHeldBatch(batch, GetMessage(status));
     } else {
       held_batches_.push_back(std::move(batch));
     }
@@ -468,6 +468,19 @@ void BatchQueue::Reject(Answers& answers, const wire::Batch& batch, wire::Outcom
                         std::string_view reason) {
   const auto entry = waiters_.extract(BatchKey(batch.producer_id(), batch.sequence()));
   for (const Waiter& waiter : entry.mapped()) AddRefusal(answers, waiter, batch, kind, reason);
+}
+
+void BatchQueue::RejectHeldBatch(const LoggedBatch& batch, std::string_view reason) {
+  const wire::Batch& header = batch.header;
+  const auto entry = waiters_.extract(BatchKey(header.producer_id(), header.sequence()));
+  for (const Waiter& waiter : entry.mapped()) {
+    if (waiter.is_complete == batch.label_runs.is_complete()) {
+      AddRefusal(unassigned_answers_, waiter, header, wire::Outcome::LABEL_RUN_EXCEEDED, reason);
+    } else {
+      AddOutcome(unassigned_answers_, waiter, wire::Outcome::OVERLOADED)
+          .set_message(R"(this batch was in progress with another value of "complete")");
+    }
+  }
 }
 
 void BatchQueue::AssignAnswers(Version version) {

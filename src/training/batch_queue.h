@@ -106,6 +106,7 @@ class BatchQueue {
     uint64_t encoded_content_hash = 0;
     bool returns_logits = false;
     Conditions conditions;
+    bool is_complete = false;  // As in wire::LabelRuns.
     uint32_t repeat_count = 0;
   };
   // All batches of the producer are refused, because each bisection costs several attempts.
@@ -134,6 +135,8 @@ class BatchQueue {
   bool AnswerFromAppliedBatchTable(const wire::Batch& batch, std::span<const Waiter> waiters);
   void Reject(Answers& answers, const wire::Batch& batch, wire::Outcome::Kind kind,
               std::string_view reason);
+  // The label limits depend on is_complete, so a waiter with the other value gets OVERLOADED.
+  void RejectHeldBatch(const LoggedBatch& batch, std::string_view reason);
   // Empty unless the producer is paused.
   std::string_view GetPauseReason(const std::string& producer_id) const;
   bool IsThrottled(const std::string& producer_id) const;

@@ -5,6 +5,7 @@ import json
 import random
 import re
 import socket
+import time
 import tomllib
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
@@ -270,3 +271,19 @@ def test_batch_over_the_work_limit_does_not_end_a_run_for_its_step(start_cluster
                 reader.read(int(http.client.parse_headers(reader)["Content-Length"]))
     assert 200 not in status_codes[1::2]
     assert get_run(gateway) in [(0, 0), (1, 100)], status_codes
+
+
+def test_complete_resend_does_not_get_the_refusal_of_its_held_original(
+    start_cluster, guarded_model
+):
+    gateway = start_cluster(model=guarded_model, servers=1).get_gateway()
+    gateway.train_batch(make_run("ledger", 0, 1, 60))
+    batch = make_run("ledger", 1, 1, 60)
+    with ThreadPoolExecutor() as executor:
+        original = executor.submit(gateway.send_until_decided, "/v1/train", batch)
+        time.sleep(0.3)  # The original is held for 1 s. Every order must pass.
+        assert (
+            gateway.send_until_decided("/v1/train", batch | {"complete": True}).status_code == 200
+        )
+        assert original.result().status_code in (200, 409)
+    assert gateway.get_model_state()[1] == 120
