@@ -66,12 +66,34 @@ std::vector<Hash128> ListPossibleIds(std::string_view value) {
   return ids;
 }
 
+// Whether `prefix` of a damaged JSON object ends within a nested object or array.
+bool EndsInNestedValue(std::string_view prefix) {
+  // The object's own brace precedes its first key, and may be damaged.
+  prefix.remove_prefix(std::min(prefix.find('"'), prefix.size()));
+  int depth = 0;
+  bool is_in_string = false;
+  for (size_t offset = 0; offset < prefix.size(); ++offset) {
+    const char byte = prefix[offset];
+    if (byte == '"') {
+      is_in_string = !is_in_string;
+    } else if (is_in_string) {
+      offset += byte == '\\' ? 1 : 0;
+    } else {
+      depth += (byte == '{' || byte == '[') - (byte == '}' || byte == ']');
+    }
+  }
+  return depth > 0;
+}
+
 // Returns the string or number that follows the only occurrence of `key` in damaged JSON, or an
-// empty text. A string must be whole, but a number may be truncated.
+// empty text if that is a nested key. A string must be whole, but a number may be truncated.
 std::string_view FindDamagedCell(std::string_view value, const std::string& key) {
   const std::string quoted_key = fmt::format("\"{}\"", key);
   const size_t offset = value.find(quoted_key);
-  if (offset == std::string_view::npos || offset != value.rfind(quoted_key)) return {};
+  if (offset == std::string_view::npos || offset != value.rfind(quoted_key) ||
+      EndsInNestedValue(value.substr(0, offset))) {
+    return {};
+  }
   value.remove_prefix(offset + quoted_key.size());
   value.remove_prefix(std::min(value.find_first_not_of(": \t\r\n"), value.size()));
   if (!value.starts_with('"')) return value.substr(0, value.find_first_of(",} \t\r\n"));

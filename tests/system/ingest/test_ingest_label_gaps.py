@@ -85,3 +85,17 @@ def test_damaged_label_with_a_truncated_time_does_not_lose_to_an_earlier_label(j
     append_heartbeat(labels, 8)
     join.run_ingest(dead_letter_topic="dead")
     join.check_model()
+
+
+def test_nested_time_of_a_damaged_label_does_not_lose_to_an_earlier_label(join):
+    (payments,) = join.broker.create_topic("payments")
+    (labels,) = create_labels_topic(join)
+    join.broker.create_topic("dead")
+    (row,) = append_payments(join, payments, 0, 1)
+    correction = json.dumps({"id": row["key"], "fraud": 1, "payment": {"time": START + 60}})
+    labels.append_values(
+        [{"id": row["key"], "fraud": 0, "time": START + DAY}, correction[:-1].encode()]
+    )
+    append_heartbeat(labels, 8)
+    join.run_ingest(dead_letter_topic="dead")
+    join.check_model()

@@ -34,6 +34,18 @@ RC_GTEST_PROP(MessageParserTest, GatewayAcceptsEachRowOfADamagedMessage, ()) {
   }
 }
 
+TEST(MessageParserTest, NestedKeysOfADamagedLabelAreNotItsIdOrTime) {
+  MessageParser parser(kJoinOptions, kFeatures);
+  MalformedLabel label = parser.InspectMalformedLabel(
+      R"({"note":"}\"}","card":{"id":5,"time":1700000000},"fr)", 0, kNow);
+  EXPECT_TRUE(label.lacks_id);
+  EXPECT_EQ(label.damaged_time, std::nullopt);
+  label =
+      parser.InspectMalformedLabel(R"({"note":"{","x":[{}],"id":5,"time":1700000000,"fr)", 0, kNow);
+  EXPECT_FALSE(label.lacks_id);
+  EXPECT_EQ(label.damaged_time, 1'700'000'000);
+}
+
 TEST(MessageParserTest, DateKeepsAWindowOpenForItsWholeDay) {
   MessageParser parser(kJoinOptions, kFeatures);
   const std::string value = R"({"id":1,"customer":"c","time":"2024-01-02","fraud":1})";
