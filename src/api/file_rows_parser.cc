@@ -43,11 +43,12 @@ StatusOr<wire::FileRows> ParseFileRows(std::string_view text, uint64_t sequence,
                      "file_rows must have {} to {} id_keys and as many content_keys", min_key_count,
                      max_key_count);
   }
-  if (std::max({rows.id_column().size(), rows.time_column().size(), rows.weight_column().size()}) >
-      kMaxColumnNameBytes) {
-    return MakeError(StatusCode::kOutOfRange,
-                     "the name of the id, time or weight column exceeds the limit of {} bytes",
-                     kMaxColumnNameBytes);
+  if (std::max({rows.id_column().size(), rows.time_column().size(), rows.weight_column().size(),
+                rows.label_column().size()}) > kMaxColumnNameBytes) {
+    return MakeError(
+        StatusCode::kOutOfRange,
+        "the name of the id, time, weight or label column exceeds the limit of {} bytes",
+        kMaxColumnNameBytes);
   }
   return rows;
 }

@@ -61,6 +61,15 @@ void AddField(const std::string& name, bool is_numeric, FeatureSettings& feature
   features.categorical.insert(features.categorical.end() - features.timestamp_count, name);
 }
 
+void RemoveAddedField(const std::string& name, FeatureSettings& features) {
+  const auto found = std::ranges::find(features.added, NormalizeName(name), NormalizeName);
+  if (found == features.added.end()) return;
+  if (GetFieldType(features, *found) == "a timestamp") --features.timestamp_count;
+  std::erase(features.categorical, *found);
+  std::erase(features.numeric, *found);
+  features.added.erase(found);
+}
+
 std::vector<std::string> ListFieldsByAge(const FeatureSettings& features) {
   std::vector<std::string> names = features.categorical;
   names.insert(names.end(), features.numeric.begin(), features.numeric.end());

@@ -26,6 +26,9 @@ StatusOr<bool> CheckNewField(const FeatureSettings& features, const std::string&
 // Does nothing if `features` has a field with this name.
 void AddField(const std::string& name, bool is_numeric, FeatureSettings& features);
 
+// Does nothing unless an added field has `name`, apart from letter case and surrounding spaces.
+void RemoveAddedField(const std::string& name, FeatureSettings& features);
+
 // The original fields in the order of FeatureEncoder::fields(), and then FeatureSettings::added.
 // An addition therefore changes no index of this list.
 std::vector<std::string> ListFieldsByAge(const FeatureSettings& features);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <regex>
 #include <span>
 
 #include "base/bytes.h"
@@ -244,12 +245,21 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
   return OkStatus();
 }
 
+bool IsVersionName(std::string_view name) {
+  static const std::regex kVersionWord(
+      "(^|[^A-Za-z])(ver|version|VER|VERSION)($|[^A-Za-z])|Ver(sion)?($|[^a-z])|^version[A-Z]");
+  return std::regex_search(name.begin(), name.end(), kVersionWord);
+}
+
 CategoryRules GetCategoryRules(const FeatureSettings& features, const std::string& name) {
+  const bool is_strict = features.has_strict_categories &&
+                         std::ranges::find(features.decimal, name) == features.decimal.end();
+  // No model file lists an added field. This changes only values that would otherwise be refused.
+  const bool is_added_version = is_strict && features.IsAdded(name) && IsVersionName(name);
   return {
       .maps_boolean_letters = features.has_strict_categories,
-      .refuses_trailing_zeros = features.has_strict_categories &&
-                                std::ranges::find(features.decimal, name) == features.decimal.end(),
-      .keeps_trailing_zeros = std::ranges::count(features.versions, name) != 0};
+      .refuses_trailing_zeros = is_strict,
+      .keeps_trailing_zeros = is_added_version || std::ranges::count(features.versions, name) != 0};
 }
 
 double SumFieldWeights(const FeatureSettings& features) {

@@ -19,6 +19,9 @@ Status ValidateFeatureSettings(const FeatureSettings& features, uint32_t input_c
 // For a categorical field that FeatureSettings::IsCanonical accepts.
 CategoryRules GetCategoryRules(const FeatureSettings& features, const std::string& name);
 
+// Accepts os_ver, appVersion and APP_VERSION, but not conversion or OVER.
+bool IsVersionName(std::string_view name);
+
 double SumFieldWeights(const FeatureSettings& features);
 
 // The lines of the keys linear_inputs, verbatim, decimal, versions, added, encodings and crosses.

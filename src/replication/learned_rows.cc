@@ -146,6 +146,7 @@ void LearnedRows::AddUndoneColumns(wire::FileDeclaration& declaration) const {
     if (declaration.id_column().empty()) declaration.set_id_column(other.id_column());
     if (declaration.time_column().empty()) declaration.set_time_column(other.time_column());
     if (declaration.weight_column().empty()) declaration.set_weight_column(other.weight_column());
+    if (declaration.label_column().empty()) declaration.set_label_column(other.label_column());
   }
 }
 
@@ -162,11 +163,16 @@ void LearnedRows::AddDeclaration(const wire::FileRows& rows, uint64_t version,
       !rows.time_column().empty() && rows.time_column() != current.time_column();
   const bool has_new_weight =
       !rows.weight_column().empty() && rows.weight_column() != current.weight_column();
-  if (!has_new_statement && !has_new_id && !has_new_time && !has_new_weight) return;
+  const bool has_new_label =
+      !rows.label_column().empty() && rows.label_column() != current.label_column();
+  if (!has_new_statement && !has_new_id && !has_new_time && !has_new_weight && !has_new_label) {
+    return;
+  }
   wire::FileDeclaration declaration = has_new_time ? wire::FileDeclaration() : current;
   declaration.set_version(version);
   declaration.set_id_column(has_new_id ? rows.id_column() : current.id_column());
   declaration.set_weight_column(has_new_weight ? rows.weight_column() : current.weight_column());
+  declaration.set_label_column(has_new_label ? rows.label_column() : current.label_column());
   if (has_new_time) declaration.set_time_column(rows.time_column());
   if (rows.has_learned_until()) {
     declaration.set_learned_until(std::max(rows.learned_until(), declaration.has_learned_until()

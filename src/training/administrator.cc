@@ -368,12 +368,17 @@ Status Administrator::ApplyRequest(const wire::Record& head, wire::AdminAction& 
       *record.mutable_guards() = std::move(guards);
       return OkStatus();
     }
-    case Request::ADD_FIELD:
-      if (model::FoldUnicodeCase(request.field()) ==
-          parts_.log.applied_batch_table().QueryLearnedRows({}).declaration().weight_column()) {
-        return absl::InvalidArgumentError("this name is the weight column of `neurocut train`");
+    case Request::ADD_FIELD: {
+      const wire::FileDeclaration columns =
+          parts_.log.applied_batch_table().QueryLearnedRows({}).declaration();
+      const std::string name = model::FoldUnicodeCase(request.field());
+      if (name == columns.weight_column() || name == columns.label_column()) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "this name is the {} column of `neurocut train`",
+                         name == columns.label_column() ? "label" : "weight");
       }
       return runtime::AddRequestedField(parts_.settings, request, record);
+    }
     case Request::CHANGE_NODES:
       return ChangeNodes(request, action, record);
     case Request::SET_RETENTION:

@@ -29,13 +29,14 @@ def test_version_after_a_short_series_from_minor_0_is_not_scored_as_an_old_one(
     check_promise(scores[1] < scores[0], f"2.1 and 2.10 have the scores {scores}")
 
 
-def test_older_added_field_may_be_backfilled(start_cluster, tmp_path):
+def test_oldest_of_five_added_fields_may_be_backfilled(start_cluster, tmp_path):
     cluster = start_cluster()
-    for name in ("device", "region"):
+    values = dict.fromkeys(["device", "region", "shop", "channel", "browser"], "x")
+    for name in values:
         cluster.run_client("fields", "add", name, categorical=True)
 
     def train_rows(device, **options):
-        rows = [row | {"device": device, "region": "r1"} for row in make_table(1, 300)]
+        rows = [row | values | {"device": device} for row in make_table(1, 300)]
         path = write_table(tmp_path / "rows.csv", rows)
         return cluster.run_client("train", path, label="fraud", id_column="id", **options)
 

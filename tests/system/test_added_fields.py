@@ -243,13 +243,39 @@ def test_verify_accepts_generated_rows_from_before_and_after_an_addition(start_c
     assert cluster.verify_histories().returncode == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the cluster does not know the label's name"
-)
 def test_name_of_the_label_is_refused(start_cluster, tmp_path):
     cluster = start_cluster(servers=1)
     path = tmp_path / "rows.csv"
     path.write_text("customer,amount,fraud\nc1,5,0\nc2,7,1\n")
     cluster.run_client("train", path, label="fraud")
-    if add_field(cluster.get_gateway(), "fraud").status_code == 200:
-        pytest.fail("the label column of a trained file became a field")
+    for name in "fraud", "Fraud":
+        response = add_field(cluster.get_gateway(), name)
+        assert response.status_code == 400
+        assert "the label column" in response.text
+    assert add_field(cluster.get_gateway(), "device").status_code == 200
+
+
+def test_train_ignores_an_added_field_with_the_name_of_its_label(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    cluster.run_client("fields", "add", "fraud", categorical=True)
+    path = tmp_path / "rows.csv"
+    path.write_text("customer,amount,fraud\n" + "c1,5,0\nc1,5,1\n" * 500)
+    cluster.run_client("train", path, label="fraud")
+    gateway = cluster.get_gateway()
+    version = gateway.fetch_json("/v1/producers/any")["version"]
+    rows = [{"customer": "c1", "amount": 5, "fraud": text} for text in "01"]
+    scores = gateway.score_rows(rows, min_version=version)["scores"]
+    assert scores[0] == pytest.approx(scores[1], abs=0.05)
+
+
+def test_added_category_accepts_a_version_number(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    cluster.run_client("fields", "add", "app_version", categorical=True)
+    path = tmp_path / "rows.csv"
+    path.write_text("customer,amount,app_version,fraud\n" + "c1,5,2.1,0\nc1,5,2.10,1\n" * 500)
+    cluster.run_client("train", path, label="fraud")
+    gateway = cluster.get_gateway()
+    version = gateway.fetch_json("/v1/producers/any")["version"]
+    rows = [{"customer": "c1", "amount": 5, "app_version": text} for text in ("2.1", "2.10")]
+    scores = gateway.score_rows(rows, min_version=version)["scores"]
+    assert scores[0] < scores[1]

@@ -215,6 +215,38 @@ def test_added_fields_are_compared_if_the_row_was_learned_with_them(trainer, tmp
         assert f"lines {lines}: the id" in trainer.get_refusal_of_rows(changed_rows)
 
 
+def test_older_added_field_may_be_backfilled(trainer, tmp_path):
+    values = {"device": "d1", "region": "r1", "shop": "s1", "channel": "c1"}
+    for name in values:
+        trainer.cluster.run_client("fields", "add", name, categorical=True)
+    rows = [row | values for row in ROWS[:40]]
+    # Each of the first 16 rows lacks another subset of the fields.
+    sparse_rows = [
+        row | {name: "" for bit, name in enumerate(values) if index >> bit & 1}
+        for index, row in enumerate(rows[:32])
+    ]
+    trainer.train_rows(sparse_rows, id_column="id")
+    assert "Applied 8 rows" in trainer.train_file(write_table(tmp_path / "all.csv", rows)).stdout
+    changed_rows = [row | {"channel": "other"} for row in rows[:16]]
+    assert "lines 2 to 9: the id" in trainer.get_refusal_of_rows(changed_rows)
+
+
+def test_one_learned_until_statement_covers_the_next_window(trainer):
+    trainer.train_rows(ROWS[:900])
+    trainer.train_rows(ROWS[300:1200], **COLUMNS, assume=f"learned-until={ROWS[899]['time']}")
+    assert "Applied 300 rows" in trainer.train_rows(ROWS[600:]).stdout
+    assert trainer.count_applied_rows() == len(ROWS)
+
+
+def test_corrected_refuses_a_changed_label_of_a_respelled_id(trainer):
+    rows = [row | {"id": f"tx{index}"} for index, row in enumerate(ROWS[:100])]
+    trainer.train_rows(rows, **COLUMNS)
+    rows = invert_labels(rows, {3})
+    rows[3] = rows[3] | {"id": "TX3"}
+    refusal = trainer.get_refusal_of_rows(rows, assume="corrected")
+    assert "Labels seem to have changed on line 5" in refusal
+
+
 def test_null_and_empty_cells_of_an_added_field_are_equal(trainer, tmp_path):
     trainer.cluster.run_client("fields", "add", "device", categorical=True)
     trainer.train_rows([row | {"device": "NULL"} for row in ROWS[:100]], id_column="id")

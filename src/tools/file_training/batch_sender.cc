@@ -8,8 +8,23 @@
 
 #include "base/error_name.h"
 #include "tools/client/json_response.h"
+#include "tools/file_training/stated_rows.h"
 
 namespace neurocut::tools {
+namespace {
+
+// How many keys `batches` may have besides those of their rows.
+size_t CountSpareKeys(const RowSpool& spool, std::span<const ScheduledBatch> batches) {
+  size_t key_count = 0;
+  for (const ScheduledBatch& batch : batches) {
+    for (const uint64_t row : batch.rows()) {
+      key_count += runtime::kMaxKeysPerRow - spool.ListStoredKeys(row).size();
+    }
+  }
+  return key_count;
+}
+
+}  // namespace
 
 bool IsSearchConflict(const Status& error) {
   return absl::IsAlreadyExists(error) && GetErrorName(error) != kLabelRunExceeded;
@@ -25,7 +40,12 @@ BatchSender::BatchSender(BlockingClient& client, RowSpool& spool, const wire::Fi
       statements_(statements),
       summary_(summary) {}
 
-Status BatchSender::SendBatches(std::span<const ScheduledBatch> batches) {
+Status BatchSender::SendBatches(std::span<const ScheduledBatch> batches,
+                                std::span<const uint64_t> stated_rows) {
+  if (!stated_rows.empty()) {
+    stated_keys_ = ListStatedKeys(spool_, stated_rows, CountSpareKeys(spool_, batches));
+    std::ranges::reverse(stated_keys_);
+  }
   absl::flat_hash_set<const FilePlan*> started_files;
   while (!batches.empty()) {
     // Batches of two files are never in flight together, or timing would decide whether they share
@@ -102,7 +122,12 @@ Status BatchSender::EnqueueBatch(const ScheduledBatch& batch) {
   for (const uint64_t row : batch.rows()) {
     RETURN_IF_ERROR(spool_.AppendJson(row, body));
     body += ',';
-    for (const runtime::RowKey key : spool_.ListStoredKeys(row)) {
+    KeyList keys = spool_.ListStoredKeys(row);
+    for (; keys.size() < runtime::kMaxKeysPerRow && !stated_keys_.empty();
+         stated_keys_.pop_back()) {
+      keys.push_back(stated_keys_.back());
+    }
+    for (const runtime::RowKey key : keys) {
       file_rows.add_id_keys(key.id);
       file_rows.add_content_keys(key.content);
     }

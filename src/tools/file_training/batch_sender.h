@@ -23,7 +23,9 @@ class BatchSender {
 
   // Adds to the summary. If IsSearchConflict(result), no request is outstanding. A batch that
   // exceeds a limit fails this only after the started files are sent, so that few rows are missing.
-  Status SendBatches(std::span<const ScheduledBatch> batches);
+  // The first batches also carry the keys of `stated_rows` (SendPlan).
+  Status SendBatches(std::span<const ScheduledBatch> batches,
+                     std::span<const uint64_t> stated_rows);
 
  private:
   // `batches` are consecutive ones of one file.
@@ -38,6 +40,7 @@ class BatchSender {
   const TrainOptions& options_;
   const Statements& statements_;
   TrainSummary& summary_;
+  std::vector<runtime::RowKey> stated_keys_;  // Those that are not sent yet. The last is next.
   Status limit_error_;
   std::vector<uint64_t> omitted_rows_;  // Of started files, because of limit_error_.
 };

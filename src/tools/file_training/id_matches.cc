@@ -181,7 +181,8 @@ StatusOr<std::vector<runtime::RowMatch>> IdMatcher::FetchLearnedMatches(
 }
 
 StatusOr<std::vector<uint64_t>> IdMatcher::FetchRelabelledRows(
-    BlockingClient& client, std::span<const uint64_t> changed_rows) const {
+    BlockingClient& client, std::span<const uint64_t> changed_rows,
+    std::span<const runtime::RowMatch> learned_matches) const {
   // An earlier release stored no key for a positive label, so only the first query can show that
   // one of its rows was positive.
   KeyQuery opposite_query(spool_);
@@ -196,12 +197,21 @@ StatusOr<std::vector<uint64_t>> IdMatcher::FetchRelabelledRows(
   RETURN_IF_ERROR(positive_query.RaiseMatches(client, positive_matches));
   std::vector<uint64_t> rows;
   for (const uint64_t row : changed_rows) {
-    const bool earlier_label = local_matches_[row] == kChangedValues
-                                   ? spool_.GetLabel(FindFirstRow(row))
-                                   : positive_matches[row] == kSameRow;
-    if (opposite_matches[row] == kSameRow || spool_.GetLabel(row) != earlier_label) {
-      rows.push_back(row);
+    const bool label = spool_.GetLabel(row);
+    const bool is_respelled = std::max(local_matches_[row], learned_matches[row]) == kSimilarId;
+    const runtime::RowMatch min_match = is_respelled ? kRespelledId : kSameRow;
+    bool is_relabelled = opposite_matches[row] >= min_match;
+    if (local_matches_[row] == kChangedValues) {
+      is_relabelled |= label != spool_.GetLabel(FindFirstRow(row));
+    } else if (learned_matches[row] != kUnknownId) {
+      is_relabelled |= label != (positive_matches[row] >= min_match);
+    } else {
+      const auto spellings = std::ranges::equal_range(
+          sorted_rows_, keys_[row].id, {}, [this](uint64_t other) { return keys_[other].id; });
+      is_relabelled |= std::ranges::any_of(
+          spellings, [&](uint64_t other) { return spool_.GetLabel(other) != label; });
     }
+    if (is_relabelled) rows.push_back(row);
   }
   return rows;
 }

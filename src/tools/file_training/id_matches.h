@@ -27,10 +27,12 @@ class IdMatcher {
   StatusOr<std::vector<runtime::RowMatch>> FetchLearnedMatches(
       BlockingClient& client, const std::vector<bool>& ignored_rows) const;
 
-  // Returns those of `changed_rows`, whose match is kChangedValues, that have another label than
-  // the learned or the first row with their id. A positive row of an earlier release counts too.
-  StatusOr<std::vector<uint64_t>> FetchRelabelledRows(BlockingClient& client,
-                                                      std::span<const uint64_t> changed_rows) const;
+  // Returns those of `changed_rows`, whose match is kChangedValues or kSimilarId, that have another
+  // label than the rows that they match. A positive row of an earlier release counts too.
+  // `learned_matches` is the result of FetchLearnedMatches.
+  StatusOr<std::vector<uint64_t>> FetchRelabelledRows(
+      BlockingClient& client, std::span<const uint64_t> changed_rows,
+      std::span<const runtime::RowMatch> learned_matches) const;
 
   // Returns the indices of the `new_rows` that may be the rounded copy, or the original,
   // of another row of the command or of a learned row (LongId::AppendRoundingKeys).

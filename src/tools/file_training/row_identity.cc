@@ -18,6 +18,9 @@
 namespace neurocut::tools {
 namespace {
 
+// Up to this many added values, a row has a hash for each of their subsets.
+constexpr size_t kMaxBackfilledFieldCount = 4;
+
 bool IsDigits(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
 }
@@ -155,16 +158,31 @@ StatusOr<RowIdentity> RowKeyHasher::HashRow(std::string_view id, const TableRow&
   RowIdentity identity{.normalized_id = std::move(normalized_id)};
   AppendValues(row, time);
   identity.value_hashes.push_back(HashReadings());
+  absl::InlinedVector<size_t, kMaxBackfilledFieldCount> indices;
   for (size_t index = 0; index < added_slots_.size(); ++index) {
-    const std::string& text = row.values[added_slots_[index]];
-    if (!HasValue(added_slots_[index], text)) continue;
-    for (std::string& bytes : readings_) AppendVarint(bytes, index);
-    AppendField(added_slots_[index], text);
-    identity.value_hashes.push_back(HashReadings());
+    if (HasValue(added_slots_[index], row.values[added_slots_[index]])) indices.push_back(index);
   }
+  AppendSubsetHashes(row, indices, /*allows_gaps=*/indices.size() <= kMaxBackfilledFieldCount,
+                     identity);
   identity.key = {HashBytes(identity.normalized_id),
                   HashBytes(id) << 32 | identity.value_hashes.back().readings[0]};
   return identity;
+}
+
+void RowKeyHasher::AppendSubsetHashes(const TableRow& row, std::span<const size_t> added_indices,
+                                      bool allows_gaps, RowIdentity& identity) {
+  if (added_indices.empty()) return;
+  const size_t index = added_indices.front();
+  const std::span<const size_t> newer_indices = added_indices.subspan(1);
+  const std::array sizes = {readings_[0].size(), readings_[1].size()};
+  if (allows_gaps) AppendSubsetHashes(row, newer_indices, allows_gaps, identity);
+  for (size_t reading = 0; reading < readings_.size(); ++reading) {
+    readings_[reading].resize(sizes[reading]);
+    AppendVarint(readings_[reading], index);
+  }
+  AppendField(added_slots_[index], row.values[added_slots_[index]]);
+  identity.value_hashes.push_back(HashReadings());
+  AppendSubsetHashes(row, newer_indices, allows_gaps, identity);
 }
 
 std::array<uint64_t, 2> RowKeyHasher::HashValues(const TableRow& row,

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,8 +28,8 @@ struct ValueHashes {
 struct RowIdentity {
   std::string normalized_id;
   runtime::RowKey key;
-  // Without added fields, and then with one more of those that have a value, oldest first. A row
-  // is learned with the last, so one that was learned before an addition has an earlier one.
+  // For subsets of the added fields that have a value. The first has none, and the last all. A row
+  // is learned with the last, so one that was learned before a value existed has another one.
   absl::InlinedVector<ValueHashes, 1> value_hashes;
 };
 
@@ -48,6 +49,10 @@ class RowKeyHasher {
  private:
   void AppendValues(const TableRow& row, const std::optional<EventTime>& time);
   ValueHashes HashReadings();
+  // Extends readings_ by each nonempty subset of `added_indices`, or without `allows_gaps` by each
+  // prefix. The whole set comes last.
+  void AppendSubsetHashes(const TableRow& row, std::span<const size_t> added_indices,
+                          bool allows_gaps, RowIdentity& identity);
   void AppendText(std::string_view text);
   void AppendNumber(std::string_view text);
   // A category such as NULL is no value.

@@ -10,6 +10,7 @@
 #include "api/http/json_text.h"
 #include "base/bytes.h"
 #include "base/files.h"
+#include "model/feature_settings.h"
 #include "tools/tables/cell_text.h"
 #include "tools/tables/spelling_counter.h"
 
@@ -41,7 +42,7 @@ Status CheckSpellings(const model::FeatureSettings& features,
     const std::string& name = features.categorical[slot];
     const std::optional<std::string> collision = counters[slot].DescribeCollision(row_counts);
     if (!collision || !features.IsCanonical(name) ||
-        std::ranges::count(features.versions, name) != 0)
+        model::GetCategoryRules(features, name).keeps_trailing_zeros)
       continue;
     return MakeError(StatusCode::kInvalidArgument,
                      "in the field {}, {}, but the model reads them as one value. List the field "
@@ -229,8 +230,7 @@ KeyList RowSpool::ListOppositeLabelKeys(uint64_t row_index) const {
 runtime::RowKey RowSpool::MakePositiveLabelKey(uint64_t row_index) const {
   constexpr uint64_t kSeed = 0x706f'7369'7469'7665;  // Part of the disk format.
   const runtime::RowKey key = keys_[row_index];
-  return {.id =
-              HashBytes(ViewBytes(std::array<uint64_t, 2>{key.id, key.GetSpellingHash()}), kSeed)};
+  return ReplaceValueHash({HashBytes(ViewBytes(std::array{key.id}), kSeed), key.content}, 0);
 }
 
 KeyList RowSpool::ListStoredKeys(uint64_t row_index) const {

@@ -80,6 +80,7 @@ class RowSpool {
   // The keys that the row has if it was learned with the other label.
   KeyList ListOppositeLabelKeys(uint64_t row_index) const;
   // The key that the row's id has if it was learned as positive, whatever its other values.
+  // It compares as kRespelledId with that of another spelling.
   runtime::RowKey MakePositiveLabelKey(uint64_t row_index) const;
   // The keys that the cluster stores with the row. Empty without an id column.
   KeyList ListStoredKeys(uint64_t row_index) const;

@@ -8,6 +8,7 @@
 #include "tools/file_training/cluster_queries.h"
 #include "tools/file_training/file_overlaps.h"
 #include "tools/file_training/refusals.h"
+#include "tools/file_training/stated_rows.h"
 
 namespace neurocut::tools {
 namespace {
@@ -20,6 +21,14 @@ bool HasUntimedRows(const Horizon& horizon) {
          horizon.has_untimed_expired_rows();
 }
 
+uint64_t HashCommand(const RowSpool& spool, std::span<const SpooledFile> files) {
+  uint64_t hash = 0;
+  for (const SpooledFile& file : files) {
+    hash = HashBytes(ViewBytes(std::array{spool.GetPrefixHash(file, file.row_count())}), hash);
+  }
+  return hash;
+}
+
 // Each step removes rows from new_rows_, or fails.
 class Planner {
  public:
@@ -29,15 +38,11 @@ class Planner {
         spool_(spool),
         ids_(ids),
         options_(options),
-        handled_rows_(spool.row_count()) {
-    for (const SpooledFile& file : spool.files()) {
-      command_ =
-          HashBytes(ViewBytes(std::array{spool.GetPrefixHash(file, file.row_count())}), command_);
-    }
-  }
+        handled_rows_(spool.row_count()) {}
 
   StatusOr<SendPlan> MakePlan() {
     RETURN_IF_ERROR(SkipHandledRows());
+    ChooseCommand();
     RETURN_IF_ERROR(SkipKnownIds());
     RETURN_IF_ERROR(CheckRoundedIds());
     // This follows the search for ids, so it covers each id that has expired before or during it.
@@ -73,7 +78,6 @@ class Planner {
                                         .row_count = file.row_count(),
                                         .prefix_hash = spool_.GetPrefixHash(file, file.row_count()),
                                         .name_hash = name_hash,
-                                        .command = command_,
                                         .searched_version = options_.searched_version},
                              .source_hash = ComputeSourceHash(spool_, file),
                              .first_row_index = file.begin});
@@ -81,6 +85,18 @@ class Planner {
     new_rows_ = handled_rows_;
     new_rows_.flip();
     return OkStatus();
+  }
+
+  // A run with --keep-order, or one of 622ba7d2, has hashed the files in the order of its
+  // arguments.
+  void ChooseCommand() {
+    std::vector<SpooledFile> given_files(spool_.files().begin(), spool_.files().end());
+    std::ranges::sort(given_files, {}, &SpooledFile::begin);
+    command_ = HashCommand(spool_, given_files);
+    const bool is_resumed = std::ranges::any_of(histories_, [this](const SourceHistory& history) {
+      return history.last_run && history.last_run->command == command_;
+    });
+    if (!is_resumed) command_ = HashCommand(spool_, spool_.files());
   }
 
   Status SkipKnownIds() {
@@ -117,7 +133,13 @@ class Planner {
       }
     }
     AddNote("that repeat an earlier row and its id", duplicate_rows);
-    RETURN_IF_ERROR(SkipChangedRows(std::move(changed_rows), respelled_rows));
+    std::vector<uint64_t> compared_rows = changed_rows;
+    if (options_.statements.skips_changed_rows) {
+      std::ranges::copy(similar_rows, std::back_inserter(compared_rows));
+    }
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> relabelled_rows,
+                     ids_.FetchRelabelledRows(client_, compared_rows, learned_matches));
+    RETURN_IF_ERROR(SkipChangedRows(std::move(changed_rows), respelled_rows, relabelled_rows));
     if (!options_.statements.skips_changed_rows && !similar_rows.empty()) {
       return MakeSimilarIdsError(spool_, similar_rows);
     }
@@ -126,9 +148,8 @@ class Planner {
     return OkStatus();
   }
 
-  Status SkipChangedRows(std::vector<uint64_t> rows, const std::vector<uint64_t>& respelled_rows) {
-    ASSIGN_OR_RETURN(const std::vector<uint64_t> relabelled_rows,
-                     ids_.FetchRelabelledRows(client_, rows));
+  Status SkipChangedRows(std::vector<uint64_t> rows, const std::vector<uint64_t>& respelled_rows,
+                         const std::vector<uint64_t>& relabelled_rows) {
     std::ranges::copy(respelled_rows, std::back_inserter(rows));
     const Statements& statements = options_.statements;
     const auto& refused_rows = statements.skips_changed_rows ? relabelled_rows : rows;
@@ -271,6 +292,7 @@ class Planner {
         if (moves_horizon && new_rows_[row])
           max_time = std::max(max_time, spool_.times()[row].last);
       }
+      RETURN_IF_ERROR(SkipRowsOfEarlierStatements(unproven_rows));
       if (!unproven_rows.empty()) {
         return MakeUnprovenRowsError(spool_, unproven_rows, get_horizon(unproven_rows.front()),
                                      histories_[file_index].similar_prefix_row_count);
@@ -280,6 +302,22 @@ class Planner {
     has_only_new_rows_ &= stated_rows.empty();
     AddNote("that --assume calls learned", stated_rows);
     NoteOverriddenStatement();
+    if (options_.statements.learned_until && !spool_.keys().empty()) {
+      plan_.stated_rows = std::move(stated_rows);
+    }
+    return OkStatus();
+  }
+
+  // Removes them from `unproven_rows`, which are not in new_rows_.
+  Status SkipRowsOfEarlierStatements(std::vector<uint64_t>& unproven_rows) {
+    if (spool_.keys().empty() || spool_.times().empty() || !options_.has_learned_ids ||
+        options_.statements.DeclaresLearnedRows()) {
+      return OkStatus();
+    }
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> rows,
+                     ExtractStatedRows(client_, spool_, unproven_rows));
+    has_only_new_rows_ &= rows.empty();
+    AddNote("that an earlier --assume has called learned", rows);
     return OkStatus();
   }
 
@@ -299,6 +337,7 @@ class Planner {
     for (size_t file_index = 0; file_index < histories_.size(); ++file_index) {
       const SourceHistory& history = histories_[file_index];
       FilePlan& file = plan_.files[file_index];
+      file.record.command = command_;
       file.record.relies_on_statement = relies_on_statement_ ? 1 : 0;
       file.record.has_only_new_rows = has_only_new_rows_ ? 1 : 0;
       const SpooledFile& spooled_file = spool_.files()[file_index];

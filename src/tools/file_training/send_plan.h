@@ -35,7 +35,8 @@ struct FilePlan {
 struct SendPlan {
   std::vector<FilePlan> files;  // One for each of the spool's.
   std::vector<std::string> notes;
-  uint64_t changed_row_count = 0;  // Skipped by a statement, although their values differ.
+  std::vector<uint64_t> stated_rows;  // The rows with ids that learned-until skips.
+  uint64_t changed_row_count = 0;     // Skipped by a statement, although their values differ.
 };
 
 struct PlanOptions {

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "api/http/json_text.h"
+#include "model/added_fields.h"
 #include "tools/file_training/batch_sender.h"
 #include "tools/file_training/cluster_queries.h"
 #include "tools/file_training/train_checks.h"
@@ -144,6 +145,11 @@ class Trainer {
     common_rows.set_id_column(spool_.id_column());
     common_rows.set_time_column(spool_.time_column());
     common_rows.set_weight_column(options_.table.weight_column);
+    // A longer name cannot be that of an added field.
+    if (std::string label = NormalizeText(options_.table.label_column);
+        label.size() <= model::kMaxAddedFieldNameBytes) {
+      common_rows.set_label_column(std::move(label));
+    }
     common_rows.set_has_statement(statements_.DeclaresNewRows());
     if (statements_.learned_until) common_rows.set_learned_until(*statements_.learned_until);
     summary_.skipped_row_count = summary_.row_count - summary_.applied_row_count;
@@ -154,7 +160,7 @@ class Trainer {
     }
     options_.on_progress(summary_);
     return BatchSender(client_, spool_, common_rows, options_, statements_, summary_)
-        .SendBatches(batches);
+        .SendBatches(batches, plan.stated_rows);
   }
 
   BlockingClient& client_;
@@ -240,8 +246,11 @@ StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription
   table.accepts_empty_input = options.paths.size() > 1;  // Spark writes empty part files.
   const bool is_sorted_by_time = IsSortedByTime(spool, options);
   if (is_sorted_by_time) table.row_order = RowOrder::kFile;  // CheckRowOrder follows the sort.
+  // `fields add` accepts the label's name until a file has declared it.
+  ModelDescription read_model = model;
+  if (read_model.features) model::RemoveAddedField(table.label_column, *read_model.features);
   for (const std::string& path : options.paths) {
-    RETURN_IF_ERROR(spool.AddFile(path, model, table, [&](const std::string& note) {
+    RETURN_IF_ERROR(spool.AddFile(path, read_model, table, [&](const std::string& note) {
       options.on_note(options.paths.size() > 1 ? fmt::format("{}: {}", path, note) : note);
     }));
   }

@@ -24,13 +24,14 @@ StatusOr<bool> FieldWatcher::UpdateFields() {
   const IngestOptions& options = context_.options;
   for (const std::string& name : std::span(model.features->added).subspan(added_count_)) {
     // Every message would otherwise be malformed, and become a dead letter.
-    for (const std::string& key : {options.table.label_column, options.table.weight_column}) {
-      if (NormalizeText(key) != NormalizeText(name)) continue;
+    if (NormalizeText(options.table.weight_column) == NormalizeText(name)) {
       return MakeError(StatusCode::kInvalidArgument,
-                       "the key {} of the label or weight is now also a field of the model",
-                       api::QuoteExcerpt(key));
+                       "the key {} of the weight is now also a field of the model",
+                       api::QuoteExcerpt(options.table.weight_column));
     }
-    options.on_note("Learning the added field " + api::QuoteExcerpt(name));
+    const bool is_label = NormalizeText(options.table.label_column) == NormalizeText(name);
+    options.on_note(fmt::format("{} the added field {}{}", is_label ? "Ignoring" : "Learning",
+                                api::QuoteExcerpt(name), is_label ? ", which is the label" : ""));
   }
   added_count_ = model.features->added.size();
   context_.parsers.ReplaceParsers(options, *model.features);

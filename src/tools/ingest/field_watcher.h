@@ -16,7 +16,7 @@ class FieldWatcher {
 
   // Asks the cluster, and returns whether it has added a field. Otherwise the parsers have had
   // every field that was added before this call. Fails for good if a new field has the name of the
-  // label or the weight.
+  // weight.
   StatusOr<bool> UpdateFields();
 
  private:

@@ -4,6 +4,8 @@
 #include <ctime>
 #include <utility>
 
+#include "model/added_fields.h"
+
 namespace neurocut::tools::ingest {
 namespace {
 
@@ -22,7 +24,10 @@ ParserPool::ParserPool(const IngestOptions& options, const model::FeatureSetting
 void ParserPool::ReplaceParsers(const IngestOptions& options,
                                 const model::FeatureSettings& features) {
   parsers_.clear();
-  while (parsers_.size() < threads_.thread_count()) parsers_.emplace_back(options, features);
+  // The cluster does not know a stream's label, so `fields add` accepts its name.
+  model::FeatureSettings read_features = features;
+  model::RemoveAddedField(options.table.label_column, read_features);
+  while (parsers_.size() < threads_.thread_count()) parsers_.emplace_back(options, read_features);
 }
 
 void ParserPool::ParseMessages(std::span<ParsedMessage> messages) {

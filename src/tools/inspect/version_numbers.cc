@@ -4,7 +4,8 @@
 #include <charconv>
 #include <optional>
 #include <ranges>
-#include <regex>
+
+#include "model/feature_settings.h"
 
 namespace neurocut::tools {
 namespace {
@@ -19,13 +20,6 @@ std::optional<uint32_t> ParseComponent(std::string_view text) {
     return std::nullopt;
   }
   return value;
-}
-
-// Accepts os_ver, appVersion and APP_VERSION, but not conversion or OVER.
-bool IsVersionName(std::string_view name) {
-  static const std::regex kVersionWord(
-      "(^|[^A-Za-z])(ver|version|VER|VERSION)($|[^A-Za-z])|Ver(sion)?($|[^a-z])|^version[A-Z]");
-  return std::regex_search(name.begin(), name.end(), kVersionWord);
 }
 
 }  // namespace
@@ -45,7 +39,7 @@ void VersionNumberDetector::AddCell(std::string_view text) {
 bool VersionNumberDetector::HasVersionNumbers(std::string_view column_name) const {
   if (has_other_cells_ || versions_.empty()) return false;
   if (const auto minors = versions_ | std::views::values; std::ranges::max(minors) < 10) {
-    if (IsVersionName(column_name)) return true;
+    if (model::IsVersionName(column_name)) return true;
     // A multiplier counts up from a whole number too, but seldom ends exactly at .9.
     const auto is_complete_series = [this](uint32_t major) {
       return std::ranges::count(versions_ | std::views::keys, major) == 10;

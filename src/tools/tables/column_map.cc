@@ -50,6 +50,9 @@ ColumnMap::ColumnMap(TableOptions options)
       names_(options_.features.categorical),
       labels_(options_.positive_value, options_.negative_values, options_.inferred_negative_value),
       id_occurrences_(options_.id_columns.size()) {
+  for (const std::string& name : names_) {
+    category_rules_.push_back(model::GetCategoryRules(options_.features, name));
+  }
   names_.insert(names_.end(), options_.features.numeric.begin(), options_.features.numeric.end());
   if (!options_.label_column.empty()) names_.push_back(options_.label_column);
   if (!options_.weight_column.empty()) names_.push_back(options_.weight_column);
@@ -213,9 +216,7 @@ Status ColumnMap::ConvertCell(size_t slot, std::string_view text, TableRow& row)
     // A gateway would reject the category too, but only after earlier rows were applied.
     if (!model::IsTriviallyCanonical(text) && options_.features.IsCanonical(names_[slot])) {
       std::string buffer;
-      RETURN_IF_ERROR(model::CanonicalizeCategory(
-                          text, buffer, model::GetCategoryRules(options_.features, names_[slot]))
-                          .status());
+      RETURN_IF_ERROR(model::CanonicalizeCategory(text, buffer, category_rules_[slot]).status());
     }
     row.values[slot] = text;
   }

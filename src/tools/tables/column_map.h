@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/categories.h"
 #include "tools/tables/label_parser.h"
 #include "tools/tables/table_reader.h"
 
@@ -84,6 +85,7 @@ class ColumnMap {
   TableOptions options_;
   size_t field_count_;
   std::vector<std::string> names_;
+  std::vector<model::CategoryRules> category_rules_;  // By slot, for the categorical fields.
   std::vector<std::string> normalized_id_columns_;
   absl::flat_hash_map<std::string, size_t> exact_slots_;
   // Nullopt if several names have this normalized form.

@@ -29,4 +29,9 @@ def test_a_running_process_learns_an_added_field(stream):
     assert [logit != 0 for logit in reply["logits"]] == [False, True]
 
     stream.cluster.run_client("fields", "add", "fraud", categorical=True)
-    assert "is now also a field of the model" in ingest.wait_for_exit(1)
+    ingest.wait_for_output('Ignoring the added field "fraud"')
+    partition.append_values(stream.rows.create_rows(1))
+    stream.wait_for_applied_rows(3)
+    stream.check_model()
+    reply = stream.cluster.get_gateway().score_rows([{"fraud": "0"}, {"fraud": "1"}])
+    assert reply["logits"] == [0, 0]

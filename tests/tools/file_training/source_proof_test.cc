@@ -27,6 +27,51 @@ TEST_F(SourceProofTest, RowsThatMoveToAnotherFileOfTheCommandAreRefused) {
   ExpectOnlyLearned(events);
 }
 
+TEST_F(SourceProofTest, StatementCoversItsOwnRowsInLaterFilesUntilARollback) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 50)), OkStatus());
+  const uint64_t version = service.GetVersion();
+  const std::string statement = fmt::format("learned-until={}", events[49].time);
+  ASSERT_EQ(Train("b.csv", Slice(events, 20, 60),
+                  {.id_column = "id", .time_column = "time", .statements = {statement}}),
+            OkStatus());
+  EXPECT_THAT(GetRefusal("c.csv", Slice(events, 19, 70)), HasSubstr("line 2 cannot be proven"));
+  Events rows = Slice(events, 30, 70);
+  rows[1].label = !rows[1].label;
+  EXPECT_THAT(GetRefusal("c.csv", rows), HasSubstr("line 3 cannot be proven"));
+  ASSERT_EQ(Train("c.csv", Slice(events, 30, 70)), OkStatus());
+  ExpectOnlyLearned(Slice(events, 0, 70));
+  service.RollBack(version - 1);
+  EXPECT_THAT(GetRefusal("d.csv", Slice(events, 35, 70)), HasSubstr("cannot be proven"));
+}
+
+TEST_F(SourceProofTest, StatementBesideFewNewRowsCoversWholeIntervals) {
+  // The second minute begins with events[59].
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 90)), OkStatus());
+  const std::string statement = fmt::format("learned-until={}", events[89].time);
+  ASSERT_EQ(Train("b.csv", Slice(events, 1, 91),
+                  {.id_column = "id", .time_column = "time", .statements = {statement}}),
+            OkStatus());
+  Events rows = Slice(events, 59, 100);
+  rows[5].id = "late";
+  EXPECT_THAT(GetRefusal("c.csv", rows), HasSubstr("lines 2 to 32 cannot be proven"));
+  ASSERT_EQ(Train("c.csv", Slice(events, 59, 100)), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+// 622ba7d2 sends the files in the given order, like --keep-order.
+TEST_F(SourceProofTest, SortedRunResumesACommandThatSentItsFilesAsGiven) {
+  const std::vector paths = {WriteFile("new.csv", Slice(events, 50, 100)),
+                             WriteFile("old.csv", Slice(events, 0, 50))};
+  TrainOptions options = with_times;
+  options.table.row_order = RowOrder::kFile;
+  KillNextRun(2);
+  ASSERT_EQ(TrainPaths(paths, options).status().code(), kPermissionDenied);
+  KillNextRun(2);
+  ASSERT_EQ(TrainPaths(paths, with_times).status().code(), kPermissionDenied);
+  ASSERT_EQ(TrainPaths(paths, with_times).status(), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
 TEST_F(SourceProofTest, AppendedRowsAreComparedWithOlderSources) {
   ASSERT_EQ(Train("recent.csv", Slice(events, 60, 100), with_times), OkStatus());
   ASSERT_EQ(Train("backfill.csv", Slice(events, 0, 30), {.statements = {"new"}}), OkStatus());

@@ -91,6 +91,32 @@ TEST_F(TrainContractTest, CorrectedSkipsExactlyTheRowsThatKeepTheirLabels) {
   ExpectOnlyLearned(learned);
 }
 
+TEST_F(TrainContractTest, CorrectedComparesTheLabelsOfRespelledIds) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 20), with_ids), OkStatus());
+  // The last two rows repeat earlier lines, and the others learned rows.
+  for (const bool changes_field : {false, true}) {
+    Events rows = Slice(events, 0, 22);
+    rows[20].label = false;
+    rows[21].label = true;
+    std::ranges::copy(Slice(rows, 20, 22), std::back_inserter(rows));
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (index == 20 || index == 21) continue;
+      rows[index].id[0] = 'T';
+      rows[index].customer += changes_field ? 1000 : 0;
+      rows[index].label = !rows[index].label;
+    }
+    EXPECT_THAT(GetRefusal("b.csv", rows, as_corrected),
+                HasSubstr("Labels seem to have changed on lines 2 to 21, 24 to 25"));
+  }
+  Events corrections = Slice(events, 0, 20);
+  for (Event& event : corrections) {
+    event.id[0] = 'T';
+    event.customer += 1000;
+  }
+  EXPECT_EQ(Train("b.csv", corrections, as_corrected), OkStatus());
+  ExpectOnlyLearned(Slice(events, 0, 20));
+}
+
 TEST_F(TrainContractTest, RespelledIdIsNeverTakenForNewWithoutAStatement) {
   Events rows = Slice(events, 0, 3);
   rows[0].id = "007";
@@ -307,7 +333,10 @@ TEST_F(TrainContractTest, FileBesideAStreamNeedsAStatementThatLastsUntilItsNextB
   options.statements = {fmt::format("learned-until={}", events[9].time)};
   ASSERT_EQ(Train("a.csv", Slice(events, 0, 40), options), OkStatus());
   ASSERT_EQ(Train("b.csv", Slice(events, 30, 60)), OkStatus());
-  EXPECT_THAT(GetRefusal("c.csv", Slice(events, 9, 70)), HasSubstr("line 2 cannot be proven"));
+  // The statement has covered events[9], but no other event of that time.
+  Events late_events = Slice(events, 9, 70);
+  late_events.front().id = "late";
+  EXPECT_THAT(GetRefusal("c.csv", late_events), HasSubstr("line 2 cannot be proven"));
   StreamEvents(Slice(events, 60, 61));
   EXPECT_THAT(GetRefusal("c.csv", Slice(events, 50, 100)), HasSubstr("lines 12 to 51 cannot"));
   ASSERT_EQ(Train("c.csv", Slice(events, 50, 100), {.statements = {"learned-rows=11"}}),

@@ -1,0 +1,13 @@
+# One `learned-until` did not cover the next window
+
+**Found by** a model that tested the clients. After the statement, a file that also reached back before its time was refused.
+
+**Cause.** The skipped rows left no trace, except in the sequences of their own source.
+
+**Fix.** The batches of the new rows also store keys of the skipped ones, under their own hash. They are read only for rows that no rule and no statement of the command decides, so a later statement still corrects an earlier one.
+A batch may have 10 keys for each row, also on `622ba7d2`. If that is too few, a key covers an interval of time.
+Rejected: skipping every row up to the remembered time. The statement is about one file, so that would silently drop late events and other sources' rows. Storing ordinary id keys would let a false statement override its correction.
+
+**Cost.** Those keys count toward the remembered ids. A file that begins within such an interval, or part files that share one, are still refused for it.
+
+**Tests.** `test_one_learned_until_statement_covers_the_next_window`, `StatementCoversItsOwnRowsInLaterFilesUntilARollback`, `StatementBesideFewNewRowsCoversWholeIntervals`. `FileBesideAStreamNeedsAStatementThatLastsUntilItsNextBatch` expected the refusal of a stated row; it now expects that of a late event with the same time.
