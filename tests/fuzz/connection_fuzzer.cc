@@ -40,6 +40,7 @@ struct MemoryStream final : transport::Stream {
   void ResumeReading() override { is_paused = false; }
   void CloseAfterFlush() override { is_closing = true; }
   std::string GetPeerName() const override { return ""; }
+  Status CheckPeerUser() override { return OkStatus(); }
   const transport::Address& peer_address() const override { return address; }
   transport::TransmitState GetTransmitState() override { return {}; }
   transport::PeerState GetPeerState() override { return transport::PeerState::kOpen; }
