@@ -66,9 +66,10 @@ TEST_F(SourceProofTest, SortedRunResumesACommandThatSentItsFilesAsGiven) {
   options.table.row_order = RowOrder::kFile;
   KillNextRun(2);
   ASSERT_EQ(TrainPaths(paths, options).status().code(), kPermissionDenied);
+  options.table.row_order = RowOrder::kFileUnlessGrouped;
   KillNextRun(2);
-  ASSERT_EQ(TrainPaths(paths, with_times).status().code(), kPermissionDenied);
-  ASSERT_EQ(TrainPaths(paths, with_times).status(), OkStatus());
+  ASSERT_EQ(TrainPaths(paths, options).status().code(), kPermissionDenied);
+  ASSERT_EQ(TrainPaths(paths, options).status(), OkStatus());
   ExpectOnlyLearned(events);
 }
 
