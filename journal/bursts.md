@@ -110,7 +110,26 @@ The Poisson case then alternated with 622ba7d2, with one overload each. One node
 | 622ba7d2 | 11,473 | 99 | 52 | 0 | 11 |
 | 912be319 | 11,473 | 1 | 4 | 95 | 56 |
 
-Both builds fail, and **912be319 may be worse**. Its host was more contended in these two runs, but not in the three above. No fix was tried.
+Both builds fail. We suspected a regression, but [the gateway's one thread was saturated](bug-many-connections-saturate-gateway.md), and the host of 912be319 was more contended.
+
+f1dc51b3 and, where marked, 0d12206d then ran on a machine with nothing else. Each case had three overloads, and `verify` passed after each. The timer of 100 ms was not run.
+
+| Clients | Passing rate | On time, % of it | Within 100 ms, % | Recovered within 2 s |
+|---|---|---|---|---|
+| Poisson, with `--gateways 4` | 14,905 | 145, 144, 149 | 100 | 3 of 3 |
+| Pipelined (0d12206d) | 15,081 | 156, 150, 158 | 100 | 3 of 3 |
+| Timer of 10 ms | 15,681 | 133, 142, 130 | 100 | 3 of 3 |
+| Timer of 40 ms (0d12206d) | 10,360 | 114, 130, 155 | 100 | 3 of 3 |
+| The same with 8 rows (0d12206d) | 13,350 | 100, 101, 121 | 100 | 3 of 3 |
+| The same with one row and `timeout_ms` of 100 (0d12206d) | 10,513 | 125, 134, 166 | 100 | 3 of 3 |
+| `timeout_ms` of 30 | 17,518 | 130, 133, 132 | 100 | 3 of 3 |
+| 32 rows | 10,997 | 199, 206, 208 | 100, 99.8, 100 | 3 of 3 |
+| 65 rows (0d12206d) | 9,598 | 233, 216, 234 | 100, 100, 99.9 | 3 of 3 |
+| gRPC | 10,724 | 134, 145, 128 | 100, 99.7, 100 | **2 of 3.** One had a p50 of 19 ms afterwards, without failures; another had that before its overload. |
+| gRPC on a timer of 40 ms | 5,007 | **34, 27, 22** | 99.7, **98.4**, 99.0 | **0 of 3** |
+| The same after [a fix](bug-timer-keeps-parse-limit.md) (0d12206d) | 6,295 | **46, 44, 34** | **94, 94, 93** | 3 of 3 |
+
+That fix ends the lasting refusals, but fewer answers came within 100 ms, at a rate a quarter higher. We take the remainder for the saturated thread, and did not profile it.
 
 ## Limits
 
