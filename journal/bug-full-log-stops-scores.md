@@ -27,3 +27,11 @@ Batches still get 429 at 70%. Every acknowledged step must be in two domains, as
 - A controller that skips records must end with the same applied batch table. So an idle record archives no producers, and a run ends before its lineage would drop one of its epochs.
 - The first real run filled a disk with 300 kB free, because etcd's database grows by about 70 kB in a cluster's first 20 s, and commits no longer stop. The log now leaves 128 KiB of the free space alone.
 - Checkpoints that complete after the domain's return have versions inside the run. The superseding record has their parameters, so recovery starts from it.
+
+## A regression: etcd's log
+
+A model that tested this fix found that commits which go on also fill etcd's write-ahead log, by 64 MB in 4 hours. A retained log left only 43 MB free on a disk of any size, so etcd's next
+[preallocation](bug-etcd-preallocation-fills-disk.md) took the rest, and all controllers exited at once. Before, they had stayed up without commits.
+
+Batches are now refused while 150 MB are still free, if the retained log has 350 MB or more (`RetainedLogThatOutgrowsItsDiskLeavesRoomForEtcd`). A fixed reserve of 130 MB was rejected, because a smaller disk could then never train.
+So disks of under 600 MB keep this problem, as do those that other files fill (`test_controllers_with_10_mb_free_outlast_the_rotation_of_etcds_log`).

@@ -15,8 +15,11 @@ constexpr double kExhaustedShare = 0.85;
 constexpr double kLargeShare = kLowShare / 2;
 // Empty steps go on while the log is full, so etcd's database and the idle records need this room.
 constexpr uint64_t kReservedBytes = 128 << 10;
-// With the shares above, a retained log that outgrows its disk leaves at most 43 MB and 18 MB free.
-constexpr uint64_t kMaxCountedRetainedBytes = 100 * storage::kBytesPerMegabyte;
+// etcd's directory grows by this much as commits rotate its write-ahead log, also empty ones.
+constexpr uint64_t kEtcdGrowthBytes = 130 * storage::kBytesPerMegabyte;
+// With kLowShare, a retained log that outgrows its disk leaves at most 150 MB free.
+constexpr uint64_t kMaxCountedRetainedBytes = 350 * storage::kBytesPerMegabyte;
+static_assert(kMaxCountedRetainedBytes * (1 - kLowShare) / kLowShare > kEtcdGrowthBytes);
 
 struct DiskUsage {
   uint64_t log_bytes = 0;
