@@ -4,9 +4,13 @@
 
 **Cause.** The skipped rows left no trace, except in the sequences of their own source.
 
-**Fix.** The batches of the new rows also store keys of the skipped ones, under their own hash. They are read only for rows that no rule and no statement of the command decides, so a later statement still corrects an earlier one.
+**Fix.** The batches of the new rows also store keys of the skipped ones, under their own hash. They are read for rows that no rule decides, unless the command has `learned-until` or `learned-rows`.
 A batch may have 10 keys for each row, also on `622ba7d2`. If that is too few, a key covers an interval of time.
 Rejected: skipping every row up to the remembered time. The statement is about one file, so that would silently drop late events and other sources' rows. Storing ordinary id keys would let a false statement override its correction.
+
+**Two bugs of the first fix,** found by a model before the release. It read the keys only without a statement, so `--assume new`, which the refusal of one late event advised, also sent all stated rows again.
+And the keys outlived a statement that corrected them, so later files skipped rows that the model lacked. Now they precede `new`, depend on the statement's version, and `learned-rows` revokes them.
+`NewSendsALateEventButNoRowOfAnEarlierStatement` and `CorrectionCancelsTheRowsOfAnEarlierStatement` show both.
 
 **Cost.** Those keys count toward the remembered ids. A file that begins within such an interval, or part files that share one, are still refused for it.
 

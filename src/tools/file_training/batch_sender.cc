@@ -40,11 +40,14 @@ BatchSender::BatchSender(BlockingClient& client, RowSpool& spool, const wire::Fi
       statements_(statements),
       summary_(summary) {}
 
-Status BatchSender::SendBatches(std::span<const ScheduledBatch> batches,
-                                std::span<const uint64_t> stated_rows) {
-  if (!stated_rows.empty()) {
-    stated_keys_ = ListStatedKeys(spool_, stated_rows, CountSpareKeys(spool_, batches));
+Status BatchSender::SendBatches(const SendPlan& plan, std::span<const ScheduledBatch> batches) {
+  if (!plan.stated_rows.empty()) {
+    stated_keys_ = ListStatedKeys(spool_, plan.stated_rows, common_rows_.searched_version(),
+                                  CountSpareKeys(spool_, batches));
     std::ranges::reverse(stated_keys_);
+  }
+  if (plan.revoked_statement_version) {
+    stated_keys_.push_back(MakeRevocationKey(*plan.revoked_statement_version));
   }
   absl::flat_hash_set<const FilePlan*> started_files;
   while (!batches.empty()) {

@@ -23,9 +23,8 @@ class BatchSender {
 
   // Adds to the summary. If IsSearchConflict(result), no request is outstanding. A batch that
   // exceeds a limit fails this only after the started files are sent, so that few rows are missing.
-  // The first batches also carry the keys of `stated_rows` (SendPlan).
-  Status SendBatches(std::span<const ScheduledBatch> batches,
-                     std::span<const uint64_t> stated_rows);
+  // The first batches also carry the keys of the statement of `plan`.
+  Status SendBatches(const SendPlan& plan, std::span<const ScheduledBatch> batches);
 
  private:
   // `batches` are consecutive ones of one file.

@@ -274,6 +274,7 @@ class Planner {
         return run && row - file.begin < run->row_count ? recent_horizon : horizon;
       };
       relies_on_statement_ |= run && run->relies_on_statement != 0;
+      RETURN_IF_ERROR(SkipRowsOfEarlierStatement(file, get_horizon));
       int64_t max_time = full_horizon.time();
       std::vector<uint64_t> unproven_rows;
       for (const uint64_t row : file.row_indices()) {
@@ -292,7 +293,6 @@ class Planner {
         if (moves_horizon && new_rows_[row])
           max_time = std::max(max_time, spool_.times()[row].last);
       }
-      RETURN_IF_ERROR(SkipRowsOfEarlierStatements(unproven_rows));
       if (!unproven_rows.empty()) {
         return MakeUnprovenRowsError(spool_, unproven_rows, get_horizon(unproven_rows.front()),
                                      histories_[file_index].similar_prefix_row_count);
@@ -305,17 +305,28 @@ class Planner {
     if (options_.statements.learned_until && !spool_.keys().empty()) {
       plan_.stated_rows = std::move(stated_rows);
     }
+    if (options_.statements.learned_row_count && options_.statement_version != 0 &&
+        !spool_.keys().empty()) {
+      plan_.revoked_statement_version = options_.statement_version;
+    }
     return OkStatus();
   }
 
-  // Removes them from `unproven_rows`, which are not in new_rows_.
-  Status SkipRowsOfEarlierStatements(std::vector<uint64_t>& unproven_rows) {
-    if (spool_.keys().empty() || spool_.times().empty() || !options_.has_learned_ids ||
+  // This precedes `--assume new`, which a refusal advises only for the other rows.
+  Status SkipRowsOfEarlierStatement(const SpooledFile& file, const auto& get_horizon) {
+    if (spool_.keys().empty() || spool_.times().empty() || options_.statement_version == 0 ||
         options_.statements.DeclaresLearnedRows()) {
       return OkStatus();
     }
+    std::vector<uint64_t> unproven_rows;
+    for (const uint64_t row : file.row_indices()) {
+      if (new_rows_[row] && !IsAfter(row, get_horizon(row))) unproven_rows.push_back(row);
+    }
+    if (unproven_rows.empty()) return OkStatus();
     ASSIGN_OR_RETURN(const std::vector<uint64_t> rows,
-                     ExtractStatedRows(client_, spool_, unproven_rows));
+                     FetchStatedRows(client_, spool_, options_.statement_version, unproven_rows));
+    for (const uint64_t row : rows) new_rows_[row] = false;
+    relies_on_statement_ |= !rows.empty();
     has_only_new_rows_ &= rows.empty();
     AddNote("that an earlier --assume has called learned", rows);
     return OkStatus();

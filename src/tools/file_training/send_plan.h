@@ -35,8 +35,9 @@ struct FilePlan {
 struct SendPlan {
   std::vector<FilePlan> files;  // One for each of the spool's.
   std::vector<std::string> notes;
-  std::vector<uint64_t> stated_rows;  // The rows with ids that learned-until skips.
-  uint64_t changed_row_count = 0;     // Skipped by a statement, although their values differ.
+  std::vector<uint64_t> stated_rows;                  // The rows with ids that learned-until skips.
+  std::optional<uint64_t> revoked_statement_version;  // See MakeRevocationKey.
+  uint64_t changed_row_count = 0;  // Skipped by a statement, although their values differ.
 };
 
 struct PlanOptions {
@@ -47,6 +48,7 @@ struct PlanOptions {
   // The cluster's reply to a query before all others.
   uint64_t searched_version = 0;
   bool has_learned_ids = false;
+  uint64_t statement_version = 0;  // FileDeclaration.learned_until_version.
 };
 
 // Fails with kAlreadyExists if a row is neither provably learned nor provably new, and no statement

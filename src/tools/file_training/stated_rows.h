@@ -2,7 +2,9 @@
 // command, so a later file may skip exactly those, and no other row before that time.
 //
 // The keys are stored beside those of the new rows, and are part of the disk format. If they are
-// too many, one key covers all stated rows of a second, a minute, an hour or a day.
+// too many, one key covers all stated rows of a second, a minute, an hour or a day. They depend on
+// the statement's version, FileDeclaration.learned_until_version, so a later statement replaces
+// them.
 #pragma once
 
 #include <cstdint>
@@ -18,11 +20,15 @@ namespace neurocut::tools {
 // Returns the keys of `rows` for the shortest interval that gives at most `max_key_count`, or else
 // for days. Those of the latest rows come first. `spool` must have ids and times.
 std::vector<runtime::RowKey> ListStatedKeys(const RowSpool& spool, std::span<const uint64_t> rows,
-                                            size_t max_key_count);
+                                            uint64_t statement_version, size_t max_key_count);
 
-// Returns those of `rows` whose key the cluster has, and removes them from `rows`. The key of an
+// Cancels the keys of that statement. `learned-rows` stores it, since it changes no declaration.
+runtime::RowKey MakeRevocationKey(uint64_t statement_version);
+
+// Returns those of `rows` whose key the cluster has. The key of an
 // interval matches only if `rows` has exactly its stated rows. `spool` must have ids and times.
-StatusOr<std::vector<uint64_t>> ExtractStatedRows(BlockingClient& client, const RowSpool& spool,
-                                                  std::vector<uint64_t>& rows);
+StatusOr<std::vector<uint64_t>> FetchStatedRows(BlockingClient& client, const RowSpool& spool,
+                                                uint64_t statement_version,
+                                                std::span<const uint64_t> rows);
 
 }  // namespace neurocut::tools

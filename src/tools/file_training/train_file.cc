@@ -52,7 +52,8 @@ class Trainer {
                         .is_shuffled = options_.table.row_order == RowOrder::kShuffled,
                         .is_sorted_by_time = IsSortedByTime(spool_, options_),
                         .searched_version = searched_version,
-                        .has_learned_ids = state.has_ids()});
+                        .has_learned_ids = state.has_ids(),
+                        .statement_version = state.declaration().learned_until_version()});
       Status status = plan.status();
       if (plan.ok()) {
         ASSIGN_OR_RETURN(const std::vector<ScheduledBatch> batches, ScheduleFileBatches(*plan));
@@ -160,7 +161,7 @@ class Trainer {
     }
     options_.on_progress(summary_);
     return BatchSender(client_, spool_, common_rows, options_, statements_, summary_)
-        .SendBatches(batches, plan.stated_rows);
+        .SendBatches(plan, batches);
   }
 
   BlockingClient& client_;

@@ -44,6 +44,37 @@ TEST_F(SourceProofTest, StatementCoversItsOwnRowsInLaterFilesUntilARollback) {
   EXPECT_THAT(GetRefusal("d.csv", Slice(events, 35, 70)), HasSubstr("cannot be proven"));
 }
 
+TEST_F(SourceProofTest, NewSendsALateEventButNoRowOfAnEarlierStatement) {
+  Events learned = Slice(events, 0, 50);
+  learned.erase(learned.begin() + 40);
+  ASSERT_EQ(Train("a.csv", learned), OkStatus());
+  std::ranges::copy(Slice(events, 50, 60), std::back_inserter(learned));
+  const std::string statement = fmt::format("learned-until={}", events[49].time);
+  ASSERT_EQ(Train("b.csv", Slice(learned, 20, 59),
+                  {.id_column = "id", .time_column = "time", .statements = {statement}}),
+            OkStatus());
+  EXPECT_THAT(GetRefusal("c.csv", Slice(events, 30, 100)), HasSubstr("line 12 cannot be proven"));
+  ASSERT_EQ(Train("c.csv", Slice(events, 30, 100), {.statements = {"new"}}), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(SourceProofTest, CorrectionCancelsTheRowsOfAnEarlierStatement) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 30)), OkStatus());
+  const std::string false_statement = fmt::format("learned-until={}", events[49].time);
+  ASSERT_EQ(Train("b.csv", Slice(events, 20, 60),
+                  {.id_column = "id", .time_column = "time", .statements = {false_statement}}),
+            OkStatus());
+  const uint64_t version = service.GetVersion();
+  for (const std::string& statement :
+       {fmt::format("learned-until={}", events[29].time), std::string("learned-rows=5")}) {
+    ASSERT_EQ(Train("c.csv", Slice(events, 25, 40), {.statements = {statement}}), OkStatus());
+    EXPECT_THAT(GetRefusal("d.csv", Slice(events, 40, 100)), HasSubstr("lines 2 to 11 cannot"));
+    ASSERT_EQ(Train("d.csv", Slice(events, 40, 100), {.statements = {"new"}}), OkStatus());
+    ExpectOnlyLearned(events);
+    service.RollBack(version);
+  }
+}
+
 TEST_F(SourceProofTest, StatementBesideFewNewRowsCoversWholeIntervals) {
   // The second minute begins with events[59].
   ASSERT_EQ(Train("a.csv", Slice(events, 0, 90)), OkStatus());
