@@ -88,6 +88,8 @@ void ReportTable::ObserveServerStatus(NodeId server, const wire::ServerStatus& s
   }
   entry.state = status.has_state() ? std::optional(status.state()) : std::nullopt;
   entry.has_missing_state = status.sync().has_missing_state();
+  entry.cleared_version =
+      status.scrub().unverified_steps_id() == 0 ? status.scrub().scrubbed_state_version() : 0;
   entry.checkpoints = status.storage().checkpoints();
 }
 

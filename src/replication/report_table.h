@@ -28,6 +28,8 @@ class ReportTable {
   }
   // When the node's reports last resumed after a gap, or else when this table was created.
   TimePoint GetGapEndTime(NodeId node) const { return entries_[node].gap_end_time; }
+  // By the server's last report, no step up to this state has read corrupt memory there.
+  uint64_t GetClearedVersion(NodeId server) const { return entries_[server].cleared_version; }
   bool IsReporting(NodeId node) const;
   // When the server last said that it fetches its partition's files, or kDistantPast. It sends no
   // report until it has them.
@@ -70,6 +72,7 @@ class ReportTable {
     bool is_disk_stalled = false;
     std::optional<wire::StateId> state;
     bool has_missing_state = false;
+    uint64_t cleared_version = 0;
     google::protobuf::RepeatedPtrField<wire::HeldCheckpoint> checkpoints;
     wire::TrafficReport traffic;
   };

@@ -59,6 +59,10 @@ void CheckpointPlanner::ResumeAbsences(const replication::LogReplica& log,
     }
   };
   const wire::Record& head = *log.head();
+  for (const NodeId server : environment_.topology().servers()) {
+    // A server of a lost history may have reported a version that is yet to be committed.
+    cleared_versions_[server] = std::min(reports.GetClearedVersion(server), head.state().version());
+  }
   const wire::Record* later_record = nullptr;
   Duration age{};  // A lower bound, since elapsed_ms omits the time between epochs.
   for (const wire::Record* record = &head; record != nullptr && age <= GetAbsenceTimeout();) {

@@ -92,6 +92,14 @@ TEST(ExportScrubTest, ElectionsNeitherRenewNorShortenTheWaitForADeadServer) {
   EXPECT_GE(run.scheduler.now() - start_time, 20s);
 }
 
+TEST(ExportScrubTest, NewCoordinatorKnowsTheScrubOfADeadServer) {
+  UncheckedRun run(1, MakeSmallDenseModel(1), {.checkpoint_interval = 10s});
+  TrainAndWaitForScan(run);
+  run.cluster.Kill(NodeId(0), Crash::kProcess, 1h);
+  run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 1h);
+  EXPECT_EQ(WaitForScrub(run, CallExport(run, {}).value(), 3s), wire::ExportReply::SCRUBBED);
+}
+
 TEST(ExportScrubTest, AddedServerThatNeverStartedIsNotAwaited) {
   UncheckedRun run(1, MakeSmallDenseModel(1),
                    {.partition_count = 1, .checkpoint_interval = 10s, .max_added_node_count = 1});
