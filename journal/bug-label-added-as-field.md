@@ -4,8 +4,8 @@
 
 **Cause.** The cluster did not know the name, and a field cannot be removed.
 
-**Fix.** Files declare their label column, as they do the weight column, and `fields add` refuses it. The cluster cannot know it before the first file, or for a stream, so `train` and `ingest` also ignore such a field.
+**Fix.** Files declare their label column, as they do the weight column, and `fields add` refuses it. The cluster cannot know it before the first file, or for a stream, so `train`, `evaluate` and `ingest` also ignore such a field.
 
-**Cost.** One more name in each batch of a file. `evaluate` still refuses such a label.
+**Cost.** One more name in each batch of a file.
 
-**Tests.** `test_name_of_the_label_is_refused`, `test_train_ignores_an_added_field_with_the_name_of_its_label`, `test_a_running_process_learns_an_added_field`.
+**Tests.** `test_name_of_the_label_is_refused`, `test_train_ignores_an_added_field_with_the_name_of_its_label`, `test_added_field_with_the_name_of_the_label_is_ignored`, `test_a_running_process_learns_an_added_field`.

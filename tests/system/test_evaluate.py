@@ -213,3 +213,14 @@ def test_page_is_self_contained_and_shows_names_as_text(tmp_path, row_count):
     assert f"Backtest of {path}" in page.text
     assert f"Model 1 is {model}." in page.text
     assert not re.search(r"url\(|[^a-z](nan|inf)[^a-z]", html)
+
+
+def test_added_field_with_the_name_of_the_label_is_ignored(tmp_path):
+    path = write_payments(tmp_path / "payments.csv", make_payments(1, 2000))
+    model_path = tmp_path / "model.toml"
+    model_text = PAYMENT_MODEL.replace(
+        "categorical = [", 'added = ["fraud"]\ncategorical = ["fraud", '
+    )
+    assert model_text != PAYMENT_MODEL
+    model_path.write_text(model_text)
+    assert "AUC" in run_neurocut("evaluate", path, model=model_path, **OPTIONS).stdout

@@ -10,6 +10,7 @@
 #include "api/http/json_text.h"
 #include "base/bytes.h"
 #include "base/files.h"
+#include "model/added_fields.h"
 #include "model/feature_settings.h"
 #include "tools/tables/cell_text.h"
 #include "tools/tables/spelling_counter.h"
@@ -81,8 +82,10 @@ StatusOr<RowSpool> RowSpool::Create(std::string id_column, std::string time_colu
   return spool;
 }
 
-Status RowSpool::AddFile(const std::string& path, const ModelDescription& model,
-                         TableOptions options, const NoteHandler& on_note) {
+Status RowSpool::AddFile(const std::string& path, ModelDescription model, TableOptions options,
+                         const NoteHandler& on_note) {
+  // `fields add` accepts the label's name until a file has declared it.
+  if (model.features) model::RemoveAddedField(options.label_column, *model.features);
   // The id is then the first of TableRow::ids, and the time the last.
   options.id_columns.clear();
   options.inferred_negative_value = inferred_negative_value_;

@@ -52,7 +52,7 @@ class RowSpool {
 
   // Reads the input to its end, and reports its summary. One without rows is an error, or is left
   // out of files() with options.accepts_empty_input.
-  Status AddFile(const std::string& path, const ModelDescription& model, TableOptions options,
+  Status AddFile(const std::string& path, ModelDescription model, TableOptions options,
                  const NoteHandler& on_note);
 
   // Orders files() by their latest times, and leaves the row indices as they are.

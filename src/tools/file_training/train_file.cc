@@ -247,11 +247,8 @@ StatusOr<TrainSummary> TrainFiles(BlockingClient& client, const ModelDescription
   table.accepts_empty_input = options.paths.size() > 1;  // Spark writes empty part files.
   const bool is_sorted_by_time = IsSortedByTime(spool, options);
   if (is_sorted_by_time) table.row_order = RowOrder::kFile;  // CheckRowOrder follows the sort.
-  // `fields add` accepts the label's name until a file has declared it.
-  ModelDescription read_model = model;
-  if (read_model.features) model::RemoveAddedField(table.label_column, *read_model.features);
   for (const std::string& path : options.paths) {
-    RETURN_IF_ERROR(spool.AddFile(path, read_model, table, [&](const std::string& note) {
+    RETURN_IF_ERROR(spool.AddFile(path, model, table, [&](const std::string& note) {
       options.on_note(options.paths.size() > 1 ? fmt::format("{}: {}", path, note) : note);
     }));
   }
