@@ -1,5 +1,7 @@
 # Telling an attack on one key from a backlog
 
+**The exemption of attacks on one key [was later deleted](bug-backlog-of-one-issuer.md), with its tests.**
+
 ## The problem
 
 [The feed limit](feed-refusals.md) judged a batch by its labels alone. In a topic or a queue that is keyed by terminal, an attack of 20% of the traffic is 75% to 100% of one partition, which are the

@@ -1,5 +1,7 @@
 # A backlog with one batch for each key was learned whole
 
+**The exemption of attacks on one key [was later deleted](bug-backlog-of-one-issuer.md), with its tests.**
+
 - **Found by** a model that tested the [exemption of attacks on one key](attacks-on-one-key.md), before its release.
 - **Symptom.** 900 chargebacks, in 180 batches of one terminal each, raised the false declines from 47 to 4,923 of about 4,940. Without the exemption they were refused after 15 rows.
 - **Cause.** The gateway judged each batch alone, so the key could change with every batch.

@@ -1,5 +1,7 @@
 # A backlog with the usual country counted as an attack on one key
 
+**The exemption of attacks on one key [was later deleted](bug-backlog-of-one-issuer.md), with its tests.**
+
 - **Found by** a model that tested the [exemption of attacks on one key](attacks-on-one-key.md), before its release.
 - **Symptom.** After one batch of cross-border payments, 900 chargebacks of 180 terminals were learned because they had the usual country: 32 false declines became 4,780. So were those of one day of the month, after a shuffled history.
 - **Cause.** One diverse batch made a field a key field for ever, and nothing checked the shared value itself.

@@ -14,3 +14,6 @@
 
 **Cost.** `measure_ingest.py --rows 500000 --partitions 100 --discard`, alternately on three busy cores, sent 65,800, 61,100 and 65,600 rows a second before, and 61,800, 65,000 and 63,800 with the second option,
 which is the same as the third for even partitions. Peak memory was 958 to 965 MB before, and 948 to 1,027 MB after. Many partitions beside a large one make up to 16 batches in a step instead of 4; that was not measured.
+
+A tester then showed that a random wave of 25% still stopped, since 3% of its steps of 100 rows have over a third frauds. A step may now exceed that share by 2.5 standard deviations, up to half
+(`test_random_wave_of_a_quarter_in_one_partition_is_learned`). So a backlog in one partition passes up to 45% in such steps, as it would within one partition.

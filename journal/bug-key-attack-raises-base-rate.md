@@ -1,5 +1,7 @@
 # The frauds of one terminal raised all scores
 
+**The exemption of attacks on one key [was later deleted](bug-backlog-of-one-issuer.md), with its tests.**
+
 - **Found by** a model that measured the [exemption of attacks on one key](attacks-on-one-key.md), before its release.
 - **Symptom.** 900 frauds of one terminal among 100 other rows raised the false declines from 47 to about 1,900 of 4,900. An attacked partition that catches up alone has the same rows.
 - **Cause.** They raised the base rate from 1.3% to 9%, and the output bias is part of every score. Ordinary rows offset that through the other weights, but none came.

@@ -1,5 +1,7 @@
 # An attack on one key got its partition refused
 
+**The exemption of attacks on one key [was later deleted](bug-backlog-of-one-issuer.md), with its tests.**
+
 - **Found by** a model that tested the feed limit's refusals.
 - **Symptom.** With partitions keyed by terminal, a wave of 20% is over 60% of one partition. Its queue consumer exited, and `ingest` stopped that partition in a busy topic or after a pause.
   It also stopped a busy partition without any fraud. A backlog in one partition was learned instead: 47 false declines became 3,709.

@@ -6,5 +6,5 @@
 - **Fix.** A model without limits derives them from its base rate, which each record already has. So they apply to the first batch after an upgrade, and need no stored state.
   Counting labels from the upgrade on was the alternative, and would have admitted that first feed.
 - **Cost.** A hand-written model now gets refusals too, once it has learned 100 positive rows at a rate of up to 10%.
-- **Not fixed.** A model without `base_rate_bias` has no learned rate. No old model gets required fields: the cluster does not store which fields its rows had.
+- **Not fixed.** A model without `base_rate_bias` has no learned rate, and [now counts labels](bug-model-without-base-rate-has-no-limits.md). No old model gets required fields: the cluster does not store which fields its rows had.
 - **Tests.** `test_model_without_guards_refuses_a_backlog_once_it_has_learned` and `DerivedLimitsTest`.

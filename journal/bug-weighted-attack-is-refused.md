@@ -1,5 +1,7 @@
 # With amounts as weights, an attack on one terminal was refused
 
+**The exemption of attacks on one key [was later deleted](bug-backlog-of-one-issuer.md), with its tests.**
+
 - **Found by** a model that tested the [exemption of attacks on one key](attacks-on-one-key.md).
 - **Symptom.** An attack of 30% to 45% of the rows, with large amounts, got 409. One of 80% passed.
 - **Cause.** The feed limit judges shares by weight, and the exemption required most rows by count.

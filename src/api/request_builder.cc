@@ -22,8 +22,7 @@ RequestBuilder::RequestBuilder(const model::ModelSettings& settings,
       field_row_serials_(encoder_.fields().size()),
       traffic_(traffic),
       present_counts_(encoder_.fields().size()),
-      required_fields_(encoder_, settings.guards.required_fields),
-      key_fields_(encoder_, settings, traffic == nullptr ? nullptr : &traffic->common_values()) {
+      required_fields_(encoder_, settings.guards.required_fields) {
   if (!has_features_ || settings.features->added.empty()) return;
   for (const std::string& name : model::ListFieldsByAge(*settings.features)) {
     indices_by_age_.push_back(encoder_.FindField(name)->index);
@@ -47,7 +46,6 @@ void RequestBuilder::Reset(bool hashes_field_values) {
   has_raw_inputs_ = false;
   hashes_field_values_ = hashes_field_values;
   field_value_hash_ = 0;
-  if (hashes_field_values) key_fields_.Reset();
   row_.Clear();
   ++row_serial_;
 }
@@ -113,9 +111,7 @@ Status RequestBuilder::HashText(const model::Field& field, std::string_view text
     ASSIGN_OR_RETURN(text, model::CanonicalizeText(field, text, buffer));
   }
   if (text.empty()) return OkStatus();
-  const uint64_t hash = HashBytes(text, field.seed);
-  field_value_hash_ += hash;
-  key_fields_.SetValue(field, hash);
+  field_value_hash_ += HashBytes(text, field.seed);
   return OkStatus();
 }
 
@@ -164,7 +160,6 @@ Status RequestBuilder::FinishRow() {
   if (expander_) RETURN_IF_ERROR(expander_->AddVariants(row_, rows_));
   encoder_.FinishRow(row_, rows_);
   field_value_hash_ = MixBits(field_value_hash_);
-  if (hashes_field_values_) key_fields_.FinishRow();
   ++row_serial_;
   return OkStatus();
 }
@@ -243,11 +238,6 @@ StatusOr<runtime::TrainRequest> RequestBuilder::BuildTrainRequest(TrainParameter
   // Weights that are all 1 are the same content as none.
   if (parameters.weights && std::ranges::count(*parameters.weights, 1.0F) != row_count()) {
     request.weights = *std::move(parameters.weights);
-  }
-  if (!has_raw_inputs_ && hashes_field_values_) {
-    request.diverse_field_mask = key_fields_.FindDiverseFields(request.labels);
-    request.shared_field_mask = key_fields_.FindSharedFields(request.labels, request.weights,
-                                                             request.producer_id, request.sequence);
   }
   if (!has_raw_inputs_) request.field_value_hash = field_value_hash_;
   return request;

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "api/absent_field_tracker.h"
-#include "api/key_field_tracker.h"
 #include "api/parse_budget.h"
 #include "api/row_expander.h"
 #include "base/status.h"
@@ -116,7 +115,6 @@ class RequestBuilder {
   // The field indices in the order of model::ListFieldsByAge. Empty without an added field.
   std::vector<uint32_t> indices_by_age_;
   AbsentFieldTracker required_fields_;
-  KeyFieldTracker key_fields_;  // Used only with hashes_field_values_.
   std::optional<RowExpander> expander_;
   bool has_raw_inputs_ = false;
   bool hashes_field_values_ = false;

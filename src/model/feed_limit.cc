@@ -32,6 +32,7 @@ constexpr double kRunHalvingRuns = 200;
 constexpr double kMaxWeighedRows = 2000;
 // With fewer rarer rows, neither their mean weight nor the longest run between them is known.
 constexpr double kMinWeighedRows = 50;
+constexpr double kMaxCountedPositiveRows = 10'000;  // Like the window of the base rate.
 
 double GetBurstRows(const FeedLimit& limit) {
   return static_cast<double>(std::max(limit.burst_rows, kMinFeedBurstRows));
@@ -98,8 +99,8 @@ void FeedBalance::AddRows(const FeedLimit& limit, LabelRowCounts row_counts, boo
   }
   if (limit.burst_rows == 0) {
     *this = {.longest_run_rows = longest_run_rows,
-             .key_field_mask = key_field_mask,
-             .key_surplus_rows = key_surplus_rows};
+             .counted_rows = counted_rows,
+             .counted_positive_rows = counted_positive_rows};
     return;
   }
   const double usual_rows = limit.GetUsualOdds() * common_rows;
@@ -127,6 +128,15 @@ void FeedBalance::AddRareWeights(uint64_t row_count, uint64_t weight_sum, double
   weighed_rows = std::min(total_rows, kMaxWeighedRows);
   max_weight = std::max({max_weight / (1 + static_cast<double>(row_count) / kMaxWeighedRows),
                          mean_weight, max_row_weight});
+}
+
+void FeedBalance::CountLabels(std::array<double, 2> weight_sums) {
+  counted_rows += weight_sums[0] + weight_sums[1];
+  counted_positive_rows += weight_sums[1];
+  const double divisor = std::max(
+      {1.0, counted_positive_rows / kMaxCountedPositiveRows, counted_rows / kMaxFeedLimitRows});
+  counted_rows /= divisor;
+  counted_positive_rows /= divisor;
 }
 
 void FeedBalance::AddCommonRun(uint64_t row_count) {

@@ -54,10 +54,10 @@ struct FeedBalance {
   double weighed_rows = 0;
   double mean_weight = 0;
   double max_weight = 0;  // Of the rarer label's rows. It decays.
-  // The fields that have had many values in the common label's rows. See api/key_field_tracker.h.
-  uint64_t key_field_mask = 0;
-  // Like surplus_rows, but of attacks on one key, and never negative.
-  double key_surplus_rows = 0;
+  // Decaying sums of weights. Only a model with fields and without base_rate_bias has them, in
+  // place of that rate.
+  double counted_rows = 0;
+  double counted_positive_rows = 0;
 
   // The largest surplus that the next batch may have.
   double CountAvailableRows(const FeedLimit& limit) const;
@@ -75,9 +75,10 @@ struct FeedBalance {
   // Returns max_weight, or 0 if too few rows have been weighed.
   double GetKnownMaxWeight() const;
   // Rows that are known to be complete add no surplus. Without a limit, only longest_run_rows and
-  // the key_ members are kept, for a limit that is derived or set later.
+  // the counted_ members are kept, for a limit that is derived or set later.
   void AddRows(const FeedLimit& limit, LabelRowCounts row_counts, bool is_complete = false);
   void AddRareWeights(uint64_t row_count, uint64_t weight_sum, double max_row_weight);
+  void CountLabels(std::array<double, 2> weight_sums);
   void AddCommonRun(uint64_t row_count);
   bool operator==(const FeedBalance&) const = default;
 };

@@ -37,9 +37,8 @@ FeedBalance ReadFeedBalance(TomlReader& reader) {
           .weighed_rows = read_rows("guards.feed_weighed_rows", 0),
           .mean_weight = read_rows("guards.feed_mean_weight", 0),
           .max_weight = read_rows("guards.feed_max_weight", 0),
-          .key_field_mask = static_cast<uint64_t>(
-              reader.ReadInteger("guards.feed_key_field_mask", 0, INT64_MAX).value_or(0)),
-          .key_surplus_rows = read_rows("guards.feed_key_surplus_rows", 0)};
+          .counted_rows = read_rows("guards.feed_counted_rows", 0),
+          .counted_positive_rows = read_rows("guards.feed_counted_positive_rows", 0)};
 }
 
 }  // namespace
@@ -104,10 +103,10 @@ std::string FormatGuardSettings(const GuardSettings& guards) {
         "feed_surplus_rows = {}\nfeed_credit_rows = {}\nfeed_recent_rows = {}\n"
         "feed_longest_run_rows = {}\nfeed_has_backlog = {}\n"
         "feed_weighed_rows = {}\nfeed_mean_weight = {}\nfeed_max_weight = {}\n"
-        "feed_key_field_mask = {}\nfeed_key_surplus_rows = {}\n",
+        "feed_counted_rows = {}\nfeed_counted_positive_rows = {}\n",
         balance.surplus_rows, balance.credit_rows, balance.recent_rows, balance.longest_run_rows,
         balance.has_backlog, balance.weighed_rows, balance.mean_weight, balance.max_weight,
-        balance.key_field_mask, balance.key_surplus_rows);
+        balance.counted_rows, balance.counted_positive_rows);
   }
   return text.empty() ? text : "\n[guards]\n" + text;
 }

@@ -178,10 +178,8 @@ ReferenceStepResult Reference::ApplyStep(std::span<const model::LabelledRows> ba
     digest_change_ += update.digest_change;
     for (const model::NeuronId neuron : update.raised_biases) AddToBiasSummary(neuron);
   }
-  const model::AdagradParameter old_output_bias = state_.global_parameters.output_bias;
   state_.global_parameters =
       model::UpdateGlobalParameters(step_settings_, state_.global_parameters, totals);
-  if (keeps_base_rate_) state_.global_parameters.output_bias = old_output_bias;
   state_.store.TrimCache();
   return result;
 }

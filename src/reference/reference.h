@@ -66,8 +66,6 @@ class Reference {
   // Later steps use `weights`, which a record of cluster version 4 may have. With nullopt, they
   // compute those that this version would have given them.
   void SetLabelWeights(std::optional<model::LabelWeights> weights) { label_weights_ = weights; }
-  // While it is set, steps do not change the output bias. See wire::Record.
-  void SetKeepsBaseRate(bool keeps_base_rate) { keeps_base_rate_ = keeps_base_rate; }
   // Advances to the next version. `batches` may be empty, and holds at most kMaxRowsPerStep rows.
   ReferenceStepResult ApplyStep(std::span<const model::LabelledRows> batches);
   // The same for batches that a cluster has acknowledged, with kMaxVisitLimit as the limit of a
@@ -121,7 +119,6 @@ class Reference {
   float initial_output_bias_rate_ = 0;
   std::optional<model::LabelWeights> label_weights_ = model::kFullLabelWeights;
   model::FeedUsage feed_usage_;
-  bool keeps_base_rate_ = false;
   std::vector<Worker> workers_;  // One for each thread.
   size_t shard_count_ = 0;       // Of the current step.
   Version version_;

@@ -100,8 +100,6 @@ struct TrainRequest {
   uint64_t connection_id = 0;  // As in ScoreRequest. 0 if unknown.
   // HashBytes(rows, HashBytes(labels)), if the parser has spared the node's thread that work.
   std::optional<uint64_t> row_hash;
-  uint64_t diverse_field_mask = 0;
-  uint64_t shared_field_mask = 0;  // See api/key_field_tracker.h.
   // See wire::Batch.
   std::optional<std::string> previous_metadata;
   std::string unless_claimed_by;

@@ -19,11 +19,13 @@ constexpr double kMinDerivedNegativeRun = 20'000;
 // The learned negative rows for each positive one, without the present run.
 std::optional<double> FindLearnedRowRatio(const model::ModelSettings& settings,
                                           const wire::Record& record) {
-  if (!settings.has_base_rate_bias) return std::nullopt;
-  const double base_rate = model::ComputeScore(record.output_bias());
-  const double row_count = record.output_bias_square_sum();
-  const double positive_count = base_rate * row_count;
-  if (positive_count < kMinLearnedPositiveRows || base_rate > kMaxLearnedBaseRate) {
+  const double row_count = settings.has_base_rate_bias ? record.output_bias_square_sum()
+                                                       : record.feed_balance().counted_rows();
+  const double positive_count = settings.has_base_rate_bias
+                                    ? model::ComputeScore(record.output_bias()) * row_count
+                                    : record.feed_balance().counted_positive_rows();
+  if (positive_count < kMinLearnedPositiveRows ||
+      positive_count > kMaxLearnedBaseRate * row_count) {
     return std::nullopt;
   }
   const wire::LabelRun& run = record.label_run();
@@ -110,8 +112,8 @@ model::FeedBalance ReadFeedBalance(const wire::FeedBalance& message) {
           .weighed_rows = message.weighed_rows(),
           .mean_weight = message.mean_weight(),
           .max_weight = message.max_weight(),
-          .key_field_mask = message.key_field_mask(),
-          .key_surplus_rows = message.key_surplus_rows()};
+          .counted_rows = message.counted_rows(),
+          .counted_positive_rows = message.counted_positive_rows()};
 }
 
 void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance) {
@@ -125,8 +127,8 @@ void SetFeedBalance(wire::Record& record, const model::FeedBalance& balance) {
   message.set_weighed_rows(balance.weighed_rows);
   message.set_mean_weight(balance.mean_weight);
   message.set_max_weight(balance.max_weight);
-  message.set_key_field_mask(balance.key_field_mask);
-  message.set_key_surplus_rows(balance.key_surplus_rows);
+  message.set_counted_rows(balance.counted_rows);
+  message.set_counted_positive_rows(balance.counted_positive_rows);
 }
 
 model::FeedUsage ReadFeedUsage(const wire::FeedUsage& message) {

@@ -9,7 +9,6 @@
 
 #include "model/added_fields.h"
 #include "model/settings.h"
-#include "runtime/value_frequencies.h"
 #include "wire/status.pb.h"
 
 namespace neurocut::runtime {
@@ -43,8 +42,6 @@ class TrafficCounters {
 
   FieldCounters& scored_fields() { return scored_fields_; }
   FieldCounters& trained_fields() { return trained_fields_; }
-  // Of the common label's rows; see api/key_field_tracker.h.
-  ValueFrequencies& common_values() { return common_values_; }
 
   void AddScores(std::span<const float> logits);
   wire::TrafficCounts ReadCounts() const;
@@ -52,7 +49,6 @@ class TrafficCounters {
  private:
   FieldCounters scored_fields_;
   FieldCounters trained_fields_;
-  ValueFrequencies common_values_;
   std::atomic<double> score_sum_ = 0;
   std::array<std::atomic<uint64_t>, kScoreBucketBounds.size() + 1> score_counts_{};
 };

@@ -182,8 +182,6 @@ void BatchForwarder::Train(runtime::TrainRequest request,
   entry.submission.set_max_step_rows(request.max_step_rows);
   *entry.submission.mutable_label_runs() = SummarizeLabels(request.labels, request.weights);
   entry.submission.mutable_label_runs()->set_is_complete(request.is_complete);
-  entry.submission.mutable_label_runs()->set_diverse_field_mask(request.diverse_field_mask);
-  entry.submission.mutable_label_runs()->set_shared_field_mask(request.shared_field_mask);
   wire::Batch& batch = entry.batch;
   entry.byte_count = byte_count;
   entry.queue = &queue;

@@ -64,7 +64,6 @@ wire::Record Committer::MakeNextRecord() {
   record.set_previous_record_hash(replication::HashRecord(head()));
   record.clear_segments();
   record.clear_label_weights();
-  record.clear_keeps_base_rate();
   record.clear_admin_state();
   record.clear_omitted_batches();
   parts_.checkpoints.FillRecord(record);

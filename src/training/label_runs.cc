@@ -6,17 +6,12 @@
 
 #include "model/feed_rows.h"
 #include "model/sample_weights.h"
-#include "runtime/cluster_version.h"
-#include "runtime/gateway_service.h"
 #include "runtime/guards.h"
 
 namespace neurocut::training {
 namespace {
 
 constexpr double kMaxFileSurplusShare = 0.75;  // Of FeedLimit::burst_rows.
-// A wave within the feed limit seldom reaches the first, and a few other rows repay the second.
-constexpr double kKeyAttackSurplusRows = model::kMinFeedBurstRows;
-constexpr double kMaxKeySurplusRows = 2 * kKeyAttackSurplusRows;
 
 struct LabelSums {
   uint64_t row_count = 0;
@@ -100,17 +95,10 @@ bool LabelRunAdmission::IsNeverAdmitted(const LoggedBatch& batch) const {
   return !LabelRunAdmission(limits_, {}, feed_limit_, balance).CheckBatch(batch).ok();
 }
 
-bool LabelRunAdmission::IsExempt(const LoggedBatch& batch) const {
-  const wire::LabelRunSummary& runs = batch.label_runs;
-  const uint64_t key_field_mask = feed_balance_.key_field_mask | runs.diverse_field_mask();
-  return runs.is_complete() || (runs.shared_field_mask() & key_field_mask) != 0;
-}
-
 void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
   const wire::LabelRunSummary& runs = batch.label_runs;
   if (!batch.rejection.empty() || !runs.has_first_run()) return;
   const model::LabelRun joined_run = JoinFirstRun(run_, runs);
-  const bool is_exempt = IsExempt(batch);
   const bool is_checked = runs.is_complete() || batch.header.has_file_rows();
   // A run that still lasts may be a feed without the rarer label, so it is no evidence yet.
   if (runs.has_last_run() || joined_run.label == feed_limit_.label || runs.is_complete()) {
@@ -130,14 +118,7 @@ void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
   feed_balance_.AddRareWeights(
       rare_sums.row_count, rare_sums.weight_sum,
       feed_limit_.label ? runs.max_positive_weight() : runs.max_negative_weight());
-  feed_balance_.AddRows(feed_limit_, row_counts, is_exempt);
-  feed_balance_.key_field_mask |= runs.diverse_field_mask();
-  if (const double surplus_rows = feed_limit_.CountSurplusRows(row_counts);
-      surplus_rows < 0 || (is_exempt && !runs.is_complete())) {
-    added_key_surplus_rows_ += surplus_rows;
-    feed_balance_.key_surplus_rows =
-        std::clamp(feed_balance_.key_surplus_rows + surplus_rows, 0.0, kMaxKeySurplusRows);
-  }
+  feed_balance_.AddRows(feed_limit_, row_counts, runs.is_complete());
   // A file's wave may be of any size. Like a refused backlog, it must leave room for live frauds.
   if (batch.header.has_file_rows()) {
     const auto burst_rows =
@@ -147,13 +128,7 @@ void LabelRunAdmission::AddBatch(const LoggedBatch& batch) {
   }
   run_ = runs.has_last_run() ? runtime::ReadLabelRun(runs.last_run()) : joined_run;
   // Other producers must not be refused for a run that is known to be real.
-  if (is_exempt) run_ = {};
-}
-
-bool LabelRunAdmission::IsKeyAttackStep() const {
-  const bool has_limit = feed_limit_.burst_rows != 0 || limits_[feed_limit_.label] != 0;
-  return has_limit && added_key_surplus_rows_ > 0 &&
-         feed_balance_.key_surplus_rows > kKeyAttackSurplusRows;
+  if (runs.is_complete()) run_ = {};
 }
 
 std::vector<size_t> LabelRunAdmission::FindExcessBatches(
@@ -173,7 +148,7 @@ std::vector<size_t> LabelRunAdmission::FindExcessBatches(
 
 Status LabelRunAdmission::CheckBatch(const LoggedBatch& batch) const {
   const wire::LabelRunSummary& runs = batch.label_runs;
-  if (!runs.has_first_run() || IsExempt(batch)) return OkStatus();
+  if (!runs.has_first_run() || runs.is_complete()) return OkStatus();
   for (const model::LabelRun run :
        {JoinFirstRun(run_, runs), model::LabelRun{false, runs.longest_negative_run()},
         model::LabelRun{true, runs.longest_positive_run()}}) {
@@ -233,24 +208,6 @@ Status LabelRunAdmission::CheckFeedLimit(const LoggedBatch& batch) const {
       model::kLabelNames[rare_label], model::kLabelNames[!rare_label], run.row_count,
       static_cast<double>(run.row_count) * feed_limit_.GetUsualOdds(), ComputeMaxCommonRun(batch),
       kDeclarationAdvice);
-}
-
-bool ShouldKeepBaseRate(const model::ModelSettings& settings, const wire::Record& base,
-                        std::span<const LoggedBatch> batches) {
-  if (!settings.has_base_rate_bias ||
-      runtime::GetClusterVersion(base) < runtime::kClusterVersion5) {
-    return false;
-  }
-  LabelRunAdmission admission(settings, base);
-  for (const LoggedBatch& batch : batches) {
-    // `verify` and `evaluate` recompute these steps from rows, which do not determine the flag.
-    if (batch.header.has_file_rows() ||
-        batch.header.producer_id().starts_with(runtime::kBenchProducerPrefix)) {
-      return false;
-    }
-    admission.AddBatch(batch);
-  }
-  return admission.IsKeyAttackStep();
 }
 
 }  // namespace neurocut::training

@@ -36,9 +36,6 @@ class LabelRunAdmission {
   model::LabelRun run() const { return run_; }
   const model::FeedBalance& feed_balance() const { return feed_balance_; }
 
-  // Whether the added batches are an attack on one key that has lasted without enough other rows.
-  bool IsKeyAttackStep() const;
-
   // Fails with a message for the client if `batch` would exceed a limit.
   Status CheckBatch(const LoggedBatch& batch) const;
   // Whether it is useless for a batch that fails CheckBatch to wait for other batches.
@@ -50,9 +47,6 @@ class LabelRunAdmission {
   std::vector<size_t> FindExcessBatches(std::span<const LoggedBatch> batches) const;
 
  private:
-  // Whether `batch` is declared complete, or is an attack on one key. A backlog has the frauds of
-  // many keys.
-  bool IsExempt(const LoggedBatch& batch) const;
   // For a run of rows like those of `batch`.
   uint64_t ComputeMaxCommonRun(const LoggedBatch& batch) const;
   bool ExceedsCommonRunLimit(uint64_t row_count, const LoggedBatch& batch) const;
@@ -62,13 +56,6 @@ class LabelRunAdmission {
   model::LabelRun run_;
   model::FeedLimit feed_limit_;
   model::FeedBalance feed_balance_;
-  // What the added batches have contributed to key_surplus_rows, without its bounds.
-  double added_key_surplus_rows_ = 0;
 };
-
-// Returns Record.keeps_base_rate for the step of `batches` that follows `base`. The base rate is
-// part of every score, and without other rows nothing would offset its rise for the other keys.
-bool ShouldKeepBaseRate(const model::ModelSettings& settings, const wire::Record& base,
-                        std::span<const LoggedBatch> batches);
 
 }  // namespace neurocut::training

@@ -397,7 +397,6 @@ StatusOr<bool> Recovery::AcceptStep(const model::ModelSettings& settings,
                                     const AttemptResult& result) {
   wire::Record& record = next_step_->record;
   wire::Record replayed;
-  replayed.set_keeps_base_rate(record.keeps_base_rate());
   RETURN_IF_ERROR(FillRecord(settings, *position_, next_step_->batches, result, replayed));
   if (next_step_->is_diverged) {
     record.set_digest(replayed.digest());

@@ -92,17 +92,20 @@ Status FillRecord(const model::ModelSettings& settings, const wire::Record& base
   const auto update_parameters = [&](const model::ModelSettings& step_settings) {
     return model::UpdateGlobalParameters(step_settings, base_parameters, result.summary.totals);
   };
-  model::GlobalParameters parameters =
+  const model::GlobalParameters parameters =
       base.has_rates() ? update_parameters(runtime::ReplaceRates(settings, base.rates()))
                        : update_parameters(settings);
-  if (record.keeps_base_rate()) parameters.output_bias = base_parameters.output_bias;
   runtime::SetGlobalParameters(record, parameters);
   record.set_digest(result.digest + model::ComputeDigest(parameters));
   record.set_applied_rows(base.applied_rows() + result.summary.totals.row_count);
   LabelRunAdmission labels(settings, base);
   for (const LoggedBatch& batch : batches) labels.AddBatch(batch);
   *record.mutable_label_run() = runtime::MakeLabelRunMessage(labels.run());
-  runtime::SetFeedBalance(record, labels.feed_balance());
+  model::FeedBalance balance = labels.feed_balance();
+  if (!settings.has_base_rate_bias && settings.features) {
+    balance.CountLabels(result.summary.SumLabels().row_counts);
+  }
+  runtime::SetFeedBalance(record, balance);
   model::FeedUsage feed_usage = runtime::ReadFeedUsage(base.feed_usage());
   feed_usage.AddStep(runtime::GetDiscountLimit(settings.guards, base), result.summary.SumLabels(),
                      runtime::GetLabelWeights(record));

@@ -66,7 +66,7 @@ wire::Record MakeFirstRecord(const model::ModelSettings& settings,
                              model::Digest partition_digest_sum);
 
 // Fills in the segments, parameters, digest, row count and guards' state of `record`, which follows
-// `base` and has the step's label_weights and keeps_base_rate. Fails if the servers' digests do not
+// `base` and has the step's label_weights. Fails if the servers' digests do not
 // add up to that of `base`.
 Status FillRecord(const model::ModelSettings& settings, const wire::Record& base,
                   std::span<const LoggedBatch> batches, const AttemptResult& result,

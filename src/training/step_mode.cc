@@ -170,7 +170,6 @@ void StepMode::CommitStep() {
   const std::span<const LoggedBatch> batches = parts_.step.batches();
   wire::Record record = parts_.committer.MakeAttemptRecord(attempt);
   runtime::SetLabelWeights(record, attempt.plan().label_weights);
-  record.set_keeps_base_rate(ShouldKeepBaseRate(parts_.settings, parts_.committer.head(), batches));
   const Status status =
       FillRecord(parts_.settings, parts_.committer.head(), batches, attempt.result(), record);
   if (!status.ok()) return parts_.environment.Halt(status);

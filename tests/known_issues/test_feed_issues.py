@@ -5,10 +5,13 @@ import random
 import pytest
 from harness.feed_traffic import (
     add_times,
+    add_wave,
     count_false_declines,
     find_refusal,
     generate_backlog,
     generate_rows,
+    generate_wave_rows,
+    run_queue_consumers,
     split_by_terminal,
     start_trained_cluster,
 )
@@ -82,21 +85,40 @@ def test_wave_of_70_percent_on_many_keys_is_learned(trained_cluster, generator):
     check_promise(refusal is None, refusal)
 
 
-def test_attack_that_moves_to_a_third_key_is_learned(trained_cluster, generator):
-    rows = [
-        row | {"terminal": f"t{100 + index // 200}", "fraud": 1}
-        for index, row in enumerate(generate_rows(generator, 600))
-    ]
-    refusal = find_refusal(trained_cluster.get_gateway(), "stream", rows, 100)
+def test_queue_consumers_learn_an_attack_on_one_key(trained_cluster, tmp_path, generator):
+    output = run_queue_consumers(trained_cluster, tmp_path, generator)
+    check_promise(output == "", output)
+
+
+def test_attacked_partition_that_catches_up_alone_is_learned(start_ingest, generator):
+    rows = add_times(generate_wave_rows(generator), 0, 1)
+    _, ingest = start_ingest([split_by_terminal(rows, 12)[7]])
+    check_promise(ingest.process.wait(TIMEOUT_SECONDS) == 0, ingest.log_file.read_text())
+
+
+def test_attack_on_one_key_with_amounts_as_weights_is_learned(start_cluster, tmp_path, generator):
+    def add_weights(rows):
+        return [row | {"weight": min(row["amount"], 1000)} for row in rows]
+
+    history = add_weights(generate_rows(generator, HISTORY_ROW_COUNT))
+    cluster = start_trained_cluster(start_cluster, tmp_path, history, weight_column="weight")
+    rows = generate_rows(generator, 3000)
+    add_wave(generator, rows, 0.3)
+    rows = [row | {"amount": 300} if row["terminal"] == "t499" else row for row in rows]
+    refusal = find_refusal(cluster.get_gateway(), "stream", add_weights(rows), 100)
     check_promise(refusal is None, refusal)
 
 
-def test_attack_without_good_rows_is_learned_after_a_restart(trained_cluster, generator):
-    trained_cluster.stop()
-    trained_cluster.start()
-    rows = [row | {"terminal": "t499", "fraud": 1} for row in generate_rows(generator, 200)]
-    refusal = find_refusal(trained_cluster.get_gateway(), "stream", rows, 100)
-    check_promise(refusal is None, refusal)
+def test_feed_limit_is_derived_after_an_early_run_limit_and_a_resize(start_cluster, generator):
+    features = 'categorical = ["terminal", "channel"]\nnumeric = ["amount"]'
+    cluster = start_cluster(f"[features]\n{features}\n[network]\nneurons = 20000")
+    cluster.run_client("guards", "set", max_positive_run=300)
+    cluster.stop()
+    cluster.start(partitions=2, servers=2)
+    gateway = cluster.get_gateway()
+    assert find_refusal(gateway, "live", generate_rows(generator, HISTORY_ROW_COUNT), 500) is None
+    refusal = find_refusal(gateway, "disputes", generate_backlog(generator), 100)
+    check_promise(refusal is not None, "the backlog was learned")
 
 
 def test_sudden_tenfold_fall_of_the_fraud_rate_is_learned(trained_cluster, generator):

@@ -1,22 +1,14 @@
 """Wrong scores of models whose files lack the settings that `draft` now writes."""
 
-import random
-
-from harness.feed_traffic import (
-    count_false_declines,
-    find_refusal,
-    generate_backlog,
-    generate_rows,
-    write_rows,
-)
+from harness.feed_traffic import write_rows
 from known_issue import check_promise, known_issue
 
 pytestmark = known_issue
 
 
-def start_trained_gateway(start_cluster, directory, features, rows, training=""):
+def start_trained_gateway(start_cluster, directory, features, rows):
     network = "neurons = 100_000\nlayer_shares = [1]\ndense_neurons = 0\nseed = 1"
-    cluster = start_cluster(f"[features]\n{features}\n[network]\n{network}\n[training]\n{training}")
+    cluster = start_cluster(f"[features]\n{features}\n[network]\n{network}")
     cluster.run_client("train", write_rows(directory / "history.jsonl", rows), label="fraud")
     return cluster.get_gateway()
 
@@ -51,13 +43,14 @@ def test_old_model_refuses_a_row_without_a_field_that_all_rows_had(start_cluster
     check_promise(response.status_code == 400, response.text)
 
 
-def test_model_without_a_base_rate_refuses_a_backlog(start_cluster, tmp_path):
-    generator = random.Random(1)
-    features = 'categorical = ["terminal", "channel"]\nnumeric = ["amount"]'
-    rows, probe_rows = generate_rows(generator, 10_000), generate_rows(generator, 5000)
-    training = "base_rate_bias = false"
-    gateway = start_trained_gateway(start_cluster, tmp_path, features, rows, training)
-    earlier_count = count_false_declines(gateway, probe_rows)
-    refusal = find_refusal(gateway, "disputes", generate_backlog(generator), 100)
-    later_count = count_false_declines(gateway, probe_rows)
-    check_promise(refusal is not None, f"{earlier_count} false declines became {later_count}")
+def test_model_of_raw_inputs_without_a_base_rate_refuses_a_backlog(start_cluster):
+    model_text = "[network]\nneurons = 1000\nlayer_shares = [1]\n[training]\nbase_rate_bias = false"
+    gateway = start_cluster(model_text).get_gateway()
+
+    def make_batch(sequence, labels):
+        rows = [{"indices": [index % 100], "values": [1]} for index in range(len(labels))]
+        return {"producer_id": "feed", "sequence": sequence, "inputs": rows, "labels": labels}
+
+    gateway.train_batch(make_batch(0, [int(index % 50 == 0) for index in range(10_000)]))
+    response = gateway.send_until_decided("/v1/train", make_batch(1, [1] * 900))
+    check_promise(response.status_code == 409, response.text)

@@ -24,8 +24,7 @@ TEST(GuardSettingsTest, EachKeySurvivesAnExportAndChangesTheFingerprint) {
         "feed_interval_rows = 7", "feed_label = 0", "feed_surplus_rows = -0.1",
         "feed_credit_rows = 1e-9", "feed_recent_rows = 2", "feed_longest_run_rows = 71.25",
         "feed_has_backlog = true", "feed_weighed_rows = 60", "feed_mean_weight = 2.5",
-        "feed_max_weight = 9", "feed_key_field_mask = 0x7fffffffffffffff",
-        "feed_key_surplus_rows = 3"}) {
+        "feed_max_weight = 9", "feed_counted_rows = 300", "feed_counted_positive_rows = 3"}) {
     const ModelFile model = ParseWithGuards(keys.append(key).append("\n")).value();
     EXPECT_EQ(ParseModelFile(FormatModelFile(model)).value().settings.guards,
               model.settings.guards);

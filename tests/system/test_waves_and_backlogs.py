@@ -1,6 +1,5 @@
 """The feed limit tells attack waves from backlogs by weights, times and declarations."""
 
-import csv
 import random
 
 import pytest
@@ -12,7 +11,6 @@ from harness.feed_traffic import (
     generate_backlog,
     generate_rows,
     generate_wave_rows,
-    list_transactions,
     run_queue_consumers,
     start_trained_cluster,
     write_rows,
@@ -91,24 +89,16 @@ def test_backlog_file_with_times_does_not_multiply_false_declines(
     assert later_count == earlier_count
 
 
-@pytest.mark.parametrize("arguments", [[], ["--assume-complete"]])
-def test_queue_consumers_learn_an_attack_on_one_key(start_cluster, tmp_path, generator, arguments):
+def test_queue_consumers_learn_a_declared_attack_on_one_key(start_cluster, tmp_path, generator):
     history = generate_rows(generator, HISTORY_ROW_COUNT)
     cluster = start_trained_cluster(start_cluster, tmp_path, history)
-    assert run_queue_consumers(cluster, tmp_path, generator, *arguments) == ""
+    assert run_queue_consumers(cluster, tmp_path, generator, "--assume-complete") == ""
     assert cluster.get_gateway().get_model_state()[1] == HISTORY_ROW_COUNT + 8000
 
 
-def test_attack_on_one_terminal_passes_at_any_share_but_a_backlog_of_one_channel_does_not(
-    start_cluster, tmp_path, generator
-):
+def test_backlog_of_one_channel_is_refused_and_counted(start_cluster, tmp_path, generator):
     history = generate_rows(generator, HISTORY_ROW_COUNT)
     gateway = start_trained_cluster(start_cluster, tmp_path, history).get_gateway()
-    for share, batch_row_count in (0.7, 100), (0.95, 10), (1, 500), (0.9, 1), (0.8, 3):
-        rows = generate_rows(generator, min(1000, 200 * batch_row_count))
-        add_wave(generator, rows, share)
-        assert find_refusal(gateway, f"wave-{share}", rows, batch_row_count) is None
-    assert find_refusal(gateway, "live", generate_rows(generator, 5000), 100) is None
     backlog = [row | {"channel": "web"} for row in generate_backlog(generator)]
     assert find_refusal(gateway, "disputes", backlog, 100).startswith("at row 0,")
     assert find_refusal(gateway, "disputes", backlog[:100], 1) is not None
@@ -119,43 +109,21 @@ def test_attack_on_one_terminal_passes_at_any_share_but_a_backlog_of_one_channel
 def test_backlog_of_one_terminal_does_not_multiply_false_declines(
     start_cluster, tmp_path, generator
 ):
-    """The same rows are an attack, so they must be learned, also by a replay and an archive."""
     history = generate_rows(generator, HISTORY_ROW_COUNT)
-    cluster = start_trained_cluster(start_cluster, tmp_path, history)
-    cluster.run_client("archive", tmp_path / "archive")
-    gateway, probe_rows = cluster.get_gateway(), generate_rows(generator, 5000)
+    gateway = start_trained_cluster(start_cluster, tmp_path, history).get_gateway()
+    probe_rows = generate_rows(generator, 5000)
     earlier_count = count_false_declines(gateway, probe_rows)
     rows = generate_rows(generator, 1000)
     add_wave(generator, rows, 0.9)
-    assert find_refusal(gateway, "disputes", rows, 100) is None
+    assert "like a backlog" in find_refusal(gateway, "disputes", rows, 100)
     assert count_false_declines(gateway, probe_rows) < 3 * earlier_count
-    transactions = list_transactions(row for row in rows if row["terminal"] == "t499")
-    reply = gateway.score_rows(transactions[:50])
-    assert min(reply["scores"]) > 0.5
-
-    cluster.run_client("archive", tmp_path / "archive")
-    path = write_rows(tmp_path / "attack.jsonl", transactions[:50])
-    result = run_neurocut("score", path, archive=tmp_path / "archive", at_version=reply["version"])
-    scores = [float(row["score"]) for row in csv.DictReader(result.stdout.splitlines())]
-    assert scores == pytest.approx(reply["scores"], rel=1e-6)
-    state = gateway.get_model_state()
-    cluster.kill_all_processes()
-    cluster.start()
-    assert cluster.get_gateway().get_model_state() == state
 
 
-def test_attack_on_one_key_with_amounts_as_weights_is_learned(start_cluster, tmp_path, generator):
-    def add_weights(rows):
-        return [row | {"weight": min(row["amount"], 1000)} for row in rows]
-
-    history = add_weights(generate_rows(generator, HISTORY_ROW_COUNT))
-    cluster = start_trained_cluster(start_cluster, tmp_path, history, weight_column="weight")
-    for share in 0.2, 0.25, 0.3, 0.45:
-        rows = generate_rows(generator, 3000)
-        for row in rows:
-            if generator.random() < share:
-                row.update(terminal="t499", fraud=1, amount=round(generator.uniform(200, 400), 2))
-        assert find_refusal(cluster.get_gateway(), f"wave-{share}", add_weights(rows), 100) is None
+def test_model_without_a_base_rate_refuses_a_backlog(start_cluster, generator):
+    model_text = MODEL_WITHOUT_GUARDS + "[training]\nbase_rate_bias = false\n"
+    gateway = start_cluster(model_text).get_gateway()
+    assert find_refusal(gateway, "live", generate_rows(generator, HISTORY_ROW_COUNT), 500) is None
+    assert "like a backlog" in find_refusal(gateway, "disputes", generate_backlog(generator), 100)
 
 
 def test_backlog_with_the_usual_value_of_a_once_diverse_field_is_refused(

@@ -150,20 +150,6 @@ TEST_P(FeedLimitTest, BacklogIsMeasuredInRowsIfTheirWeightsAreUsual) {
   EXPECT_FALSE(admission_.feed_balance().has_backlog);
 }
 
-TEST_P(FeedLimitTest, FraudsOfOneValuePassOnlyInAFieldThatHasHadManyValues) {
-  LoggedBatch attack = MakeBatch(0, 1000);
-  attack.label_runs.set_shared_field_mask(0b011);
-  for (const uint64_t diverse_field_mask : {0b100, 0b010}) {
-    EXPECT_FALSE(SendBatch(attack).ok());
-    LoggedBatch batch = MakeBatch(99, 1);
-    batch.label_runs.set_diverse_field_mask(diverse_field_mask);
-    EXPECT_EQ(SendBatch(batch), OkStatus());
-  }
-  for (int index = 0; index < 3; ++index) EXPECT_EQ(SendBatch(attack), OkStatus());
-  EXPECT_EQ(SendEvents(1000, 0.01, 1), OkStatus());
-  EXPECT_FALSE(SendBatch(MakeBatch(10, 90)).ok());
-}
-
 TEST_P(FeedLimitTest, BatchesOfFilesAddToTheSurplus) {
   LoggedBatch batch = MakeBatch(0, 30);
   batch.header.mutable_file_rows();
@@ -179,45 +165,6 @@ TEST_P(FeedLimitTest, DeclaredRowsPassAndCauseNoRefusalOfOthers) {
     EXPECT_EQ(SendBatch(batch), OkStatus());
     EXPECT_EQ(SendEvents(1000, 0.01, 1), OkStatus());
   }
-}
-
-TEST(KeyAttackTest, OnlyALastingAttackWithoutOtherRowsKeepsTheBaseRate) {
-  model::ModelSettings settings{.has_base_rate_bias = true};
-  settings.guards.feed_limit = kLimit;
-  wire::Record base;
-  base.set_cluster_version(runtime::kClusterVersion5);
-  base.mutable_feed_balance()->set_key_field_mask(1);
-  const auto make_attack = [](size_t fraud_count) {
-    LoggedBatch batch = MakeBatch(0, fraud_count);
-    batch.label_runs.set_shared_field_mask(1);
-    return batch;
-  };
-  const auto commit_step = [&](const std::vector<LoggedBatch>& batches) {
-    const bool keeps_base_rate = ShouldKeepBaseRate(settings, base, batches);
-    LabelRunAdmission admission(settings, base);
-    for (const LoggedBatch& batch : batches) admission.AddBatch(batch);
-    runtime::SetFeedBalance(base, admission.feed_balance());
-    return keeps_base_rate;
-  };
-  for (int index = 0; index < 100; ++index) {
-    EXPECT_FALSE(commit_step({make_attack(5)}));
-    EXPECT_FALSE(commit_step({MakeBatch(5, 0)}));
-  }
-  for (int count = 1; count <= 30; ++count) EXPECT_EQ(commit_step({make_attack(1)}), count > 20);
-  EXPECT_FALSE(commit_step({MakeBatch(300, 3), make_attack(100)}));
-  EXPECT_TRUE(commit_step({MakeBatch(30, 0), make_attack(100)}));
-
-  LoggedBatch declared = make_attack(100);
-  declared.label_runs.set_is_complete(true);
-  EXPECT_FALSE(commit_step({declared}));
-  LoggedBatch benchmark = make_attack(100);
-  benchmark.header.set_producer_id("bench-0");
-  EXPECT_FALSE(commit_step({benchmark}));
-  LoggedBatch file_batch = make_attack(100);
-  file_batch.header.mutable_file_rows();
-  EXPECT_FALSE(commit_step({file_batch}));
-  base.set_cluster_version(runtime::kFirstClusterVersion);
-  EXPECT_FALSE(commit_step({make_attack(100)}));
 }
 
 wire::Record MakeTrainedRecord(double base_rate, double row_count) {

@@ -51,7 +51,6 @@ const Names kClusterFields = {"epoch",
                               "configuration_number",
                               "cluster_version",
                               "label_weights",
-                              "keeps_base_rate",
                               "has_unverified_steps",
                               "rollback_candidates"};
 

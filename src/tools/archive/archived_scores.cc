@@ -142,7 +142,6 @@ Status ArchivedVersion::ApplyStep(const archive::Step& step, float initial_outpu
   has_used_first_arithmetic_ |= has_first_arithmetic;
   reference_.SetRates(runtime::ReplaceRates(settings(), step.record().rates()));
   reference_.SetLabelWeights(runtime::GetLabelWeights(step.record()));
-  reference_.SetKeepsBaseRate(step.record().keeps_base_rate());
   reference_.SetArithmeticVersion(
       step.record().arithmetic_version(),
       has_first_arithmetic ? initial_output_bias_rate : settings().output_bias_rate);

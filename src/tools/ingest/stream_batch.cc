@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <ctime>
 #include <ranges>
 
@@ -16,6 +17,10 @@ namespace {
 
 // A larger share of frauds that one partition holds is as likely to be a backlog.
 constexpr double kMaxConcentratedFraudShare = 1.0 / 3;
+// A step is a sample of its period, so a small one may exceed that share by about this much,
+// divided by the square root of its row count. That is 2.5 standard deviations.
+constexpr double kShareMargin = 1.2;
+constexpr double kMaxStepFraudShare = 0.5;
 // Rows without a fraud need no declaration unless they would usually have had this many.
 constexpr double kMinAbsentFraudCount = 10;
 
@@ -52,7 +57,10 @@ void DeclareConcentratedBatches(std::span<StreamBatch> batches) {
     fraud_count += batch_fraud_count;
     if (batch_fraud_count == 0) fraudless_row_count += batch_row_count;
   }
-  if (weights[1] > kMaxConcentratedFraudShare * (weights[0] + weights[1])) return;
+  const double max_share =
+      std::min(kMaxStepFraudShare,
+               kMaxConcentratedFraudShare + kShareMargin / std::sqrt(std::max(row_count, 1.0)));
+  if (weights[1] > max_share * (weights[0] + weights[1])) return;
   const bool has_long_run = fraud_count * fraudless_row_count >= kMinAbsentFraudCount * row_count;
   for (StreamBatch& batch : batches) {
     if (batch.rows.empty()) continue;

@@ -87,7 +87,7 @@ StatusOr<bool> ParseSampledMessage(IngestContext& context, const KafkaMessage& m
 }
 
 struct Sample {
-  int64_t start_time = 0;  // Earlier transactions are not malformed, but skipped.
+  int64_t start_time = INT64_MIN;  // Earlier transactions are not malformed, but skipped.
   bool has_valid_message = false;
   size_t malformed_count = 0;
   Status first_error;
@@ -113,7 +113,11 @@ Status SamplePartition(IngestContext& context, const TopicPartition& partition, 
 // A misspelled option must not move a whole topic to the dead-letter topic.
 Status CheckSample(IngestContext& context, const std::string& topic) {
   ASSIGN_OR_RETURN(const int32_t partition_count, context.brokers.FetchPartitionCount(topic));
-  Sample sample{.start_time = context.options.start_time.value_or(INT64_MIN)};
+  Sample sample;
+  // Without a dead-letter topic, the first malformed message after that time stops its partition.
+  if (context.dead_letters == nullptr && context.options.start_time) {
+    sample.start_time = *context.options.start_time;
+  }
   Status fetch_error;  // It matters only if no other partition has a valid message.
   for (TopicPartition partition{topic}; partition.index < partition_count; ++partition.index) {
     fetch_error.Update(SamplePartition(context, partition, sample));

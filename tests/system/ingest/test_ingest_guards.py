@@ -14,7 +14,7 @@ from harness.feed_traffic import (
 )
 from harness.ingest import ROW_TRACKING_MODEL
 from harness.kafka_broker import ScriptedBroker
-from harness.processes import TIMEOUT_SECONDS, run_neurocut
+from harness.processes import run_neurocut
 
 GUARDS = "[guards]\nmax_positive_run = 150\nfeed_burst_rows = 20\nfeed_interval_rows = 400\n"
 HISTORY_ROW_COUNT = 10_000
@@ -56,17 +56,6 @@ def test_attack_on_one_key_of_a_busy_topic_stops_no_partition(trained_stream, ge
     assert "Learned 6000 rows" in trained_stream.run_ingest()
 
 
-def test_attacked_partition_catches_up_after_a_pause(trained_stream, generator):
-    rows = add_times(generate_wave_rows(generator), 0, 1)
-    partition_rows = split_by_terminal(rows, 12)
-    create_payments_topic(trained_stream, partition_rows)
-    trained_stream.cluster.run_client("training", "pause", producer="kafka:payments:7")
-    ingest = trained_stream.start_ingest(until_end=True)
-    trained_stream.wait_for_applied_rows(HISTORY_ROW_COUNT + len(rows) - len(partition_rows[7]))
-    trained_stream.cluster.run_client("training", "resume", producer="kafka:payments:7")
-    assert ingest.process.wait(TIMEOUT_SECONDS) == 0, ingest.log_file.read_text()
-
-
 @pytest.mark.parametrize(
     ("transfer_count", "options"), [(4000, {}), (12_000, {}), (4000, {"step_rows": 8000})]
 )
@@ -98,6 +87,15 @@ def test_wave_in_one_partition_is_learned_while_ingest_catches_up(
     partition_rows = [frauds, *split_by_terminal(good_rows, good_partition_count)]
     create_payments_topic(trained_stream, partition_rows)
     assert "Learned 20000 rows" in trained_stream.run_ingest()
+
+
+def test_random_wave_of_a_quarter_in_one_partition_is_learned(trained_stream, generator):
+    rows = add_times(generate_rows(generator, 16_000), 0, 1 / 3)
+    for row in rows[4000:]:
+        row["fraud"] = int(generator.random() < 0.25)
+    partition_rows = [[row for row in rows if row["fraud"] == label] for label in (0, 1)]
+    create_payments_topic(trained_stream, partition_rows)
+    assert "Learned 16000 rows" in trained_stream.run_ingest()
 
 
 def test_backlog_in_one_partition_does_not_multiply_false_declines(trained_stream, generator):

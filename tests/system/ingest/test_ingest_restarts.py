@@ -161,6 +161,10 @@ def test_start_time_skips_older_messages_that_lack_the_label(stream, time_field)
 
     older_rows = stream.rows.create_rows(100, is_expected=False)
     append_rows(({"key": row["key"]} for row in older_rows), START - 60)
+    # The label's name may be misspelled, so all later rows could become dead letters.
+    stream.broker.create_topic("dead")
+    output = stream.run_ingest(start_time=START, dead_letter_topic="dead", exit_status=1)
+    assert "Correct the options" in output
     assert "100 skipped offsets" in stream.run_ingest(start_time=START)
     append_rows(stream.rows.create_rows(100), START)
     append_rows([{"key": "unlabelled"}], START)
