@@ -10,5 +10,7 @@ Found by a model that fixed [the same for pauses](bug-last-view-member-pause-sto
 - **Tests.** `FailingBatchesTest.RestartLoopOfAGroupRefusesNoBatch` passed 40 of 40 runs, and so did `BatchThatCrashesItsServersIsRefused`. `FailureClassifierTest` has each rule.
 - **Failed attempt.** With the interval alone, a crashing batch was never refused: the restarted process, which now survived, was taken for a paused one.
 - **Cost.** A batch that crashes its servers is refused after 31 s (one seed) instead of 11 s in that test, and crashes them about twice as often. Scores are served in the interval, but other batches wait.
-- **Open.** Restarts that hit every attempt, stop for the interval and then resume still get a valid batch refused (`KnownIssueTest.RepeatedRestartsOfAGroupGetAValidBatchRefused`).
+- **Restarts by a signal.** A server that gets SIGTERM or SIGINT says so in a last status, and the failures of that series then count against no batch. A file that records the exit was rejected on paper, since
+  a hung disk would delay the exit. `RequestedRestartsAtEveryAttemptRefuseNoBatch` fails without the flag, and `test_server_announces_a_requested_exit` has the signal. SIGKILL cannot be excused: the kernel sends it when a batch exhausts the memory.
+- **Open.** Kills that hit every attempt, stop for the interval and then resume still get a valid batch refused (`KnownIssueTest.RepeatedRestartsOfAGroupGetAValidBatchRefused`).
   The coordinator then receives the same messages as from a crashing batch. To accept this batch, it would have to retry that one for ever, which stops all scores.

@@ -30,6 +30,7 @@ Only a controller that waits for a transaction acts, so an idle follower costs n
 | The same with pauses of 3 s, 6 runs | | 3.6 to 8.9 s |
 | `consensus_benchmark 3 4`, one run each, median gap after a killed controller | 340 ms | 267 ms |
 | After a paused etcd process beside a working controller | 322 ms | 663 ms, with a timeout of 480 ms that is now 320 ms |
+| Commit gap of a loaded cluster in ten pauses, cuts and kills of one controller, one run each | 0.11 to 0.46 s, median 0.25 s | 0.11 to 0.54 s, median 0.33 s |
 | Cold start | 561 ms | 727 ms |
 | Rejoin until the member serves | 5.6 s | 9.3 s |
 

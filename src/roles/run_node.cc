@@ -66,6 +66,7 @@ struct NodeContext {
   // A role may set it. It tells whether the loop has stopped only to start again.
   std::function<bool()>& is_restarting;
   std::function<void()>& on_configuration;  // Likewise.
+  std::function<void()>& on_stop_signal;    // Likewise, for a server.
   HistoryHooks& history;
 };
 
@@ -234,6 +235,7 @@ Status RunServer(const NodeContext& context) {
                     *checkpoints, context.thread_count, prepare_heap, std::move(seen_record));
   WitnessingServer node(context.loop, *root, server, model);
   context.history = {[&server] { return server.seen_record(); }};
+  context.on_stop_signal = [&server] { server.AnnounceExit(); };
   const Status result = RunLoop(context, node);
   // The source's file may have been damaged, so the next start fetches it again.
   if (std::error_code ignored; fetched_network && absl::IsDataLoss(result)) {
@@ -564,6 +566,8 @@ StatusOr<bool> RunNodeOnce(const NodeOptions& options,
     StoreConfigurationInBackground(*loop, options.data_directory);
     on_configuration();
   };
+  std::function<void()> on_stop_signal = [] {};
+  loop_options.on_stop_signal = [&] { on_stop_signal(); };
   HistoryHooks history;
   loop_options.get_seen_record = [&] { return history.get_seen_record(); };
   loop_options.on_conflicting_peer = [&](const std::string& name, const wire::RecordId& id) {
@@ -590,9 +594,9 @@ StatusOr<bool> RunNodeOnce(const NodeOptions& options,
     thread_count = cluster::ChooseThreadCount(config, node,
                                               CountAvailableCores() / CountHostNodes(config, node));
   }
-  const NodeContext context{options,       config,           node,   *network,
-                            *loop,         config_directory, tls,    thread_count,
-                            is_restarting, on_configuration, history};
+  const NodeContext context{options,          config, node,         *network,      *loop,
+                            config_directory, tls,    thread_count, is_restarting, on_configuration,
+                            on_stop_signal,   history};
   const Status result =
       RecordIfReplaced(RunRole(context, restart_loss), options.data_directory, counts);
   const runtime::Topology& topology = loop->topology();

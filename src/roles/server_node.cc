@@ -103,7 +103,7 @@ TimePoint ServerNode::Advance() {
       {detector_time, scrub_time, transfer_time, compute_time, channel_.next_status_time()});
 }
 
-void ServerNode::SendStatus() {
+void ServerNode::SendStatus(bool is_exiting) {
   channel_.ScheduleNextStatus();
   if (!storage_.is_ready_to_report()) return channel_.RequestStatus();
   wire::ServerStatus status;
@@ -114,6 +114,7 @@ void ServerNode::SendStatus() {
         replica_.newest()->id.version() > desired_state->state().version())) {
     *status.mutable_sync()->mutable_missing_state() = desired_state->state();
   }
+  status.set_is_exiting(is_exiting);
   storage_.FillStatus(status);
   compute_.FillStatus(status);
   channel_.SendStatus(std::move(status));

@@ -27,6 +27,9 @@ class ServerNode final : public runtime::Node {
   runtime::WorkCounters GetWorkCounters() const override { return compute_.GetWorkCounters(); }
   void CheckInvariants() const override { replica_.CheckInvariants(); }
 
+  // Tells the controllers that the process was asked to exit, so that no batch is blamed for it.
+  void AnnounceExit() { SendStatus(/*is_exiting=*/true); }
+
   const wire::RecordId& seen_record() const { return channel_.seen_record(); }
 
   // For tests that inject memory errors.
@@ -35,7 +38,7 @@ class ServerNode final : public runtime::Node {
  private:
   void HandleDesiredState(NodeId sender, const wire::DesiredState& desired_state);
   void HandleLossNotice(const wire::LossNotice& notice);
-  void SendStatus();
+  void SendStatus(bool is_exiting = false);
 
   dataflow::FailureDetector environment_;  // Every part must use it, and not the base environment.
   ControllerChannel channel_;

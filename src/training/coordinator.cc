@@ -100,6 +100,11 @@ void Coordinator::HandleMessage(NodeId sender, wire::Envelope& message) {
 void Coordinator::HandleStatus(NodeId server, wire::ServerStatus status) {
   if (environment_.topology().GetRole(server) != runtime::Role::kServer) return;
   const wire::Timestamp timestamp = status.timestamp();
+  if (status.is_exiting()) {
+    environment_.Log(runtime::Severity::kInfo,
+                     environment_.topology().GetName(server) + " was asked to exit");
+    failure_classifier_.ObserveRequestedExit();
+  }
   attempts_.HandleProgress(server, status.attempt_progress());
   replicas_.HandleStatus(server, std::move(status));
   if (reports_.IsPreviousStatusLost(server) && replicas_.view().Contains(server))

@@ -29,11 +29,10 @@ void FailureClassifier::ObserveStatus(NodeId server, const wire::Timestamp& time
   if (!stalls_) return;
   const auto found = stalls_->failure_timestamps.find(server);
   // An earlier report may have been sent before the failure.
-  stalls_->has_resumed_server |=
-      found != stalls_->failure_timestamps.end() &&
-      found->second.incarnation() == timestamp.incarnation() &&
-      Duration(timestamp.time_ns() - found->second.time_ns()) >
-          environment_.tuning().GetStatusTimeout(environment_.topology());
+  stalls_->has_other_cause |= found != stalls_->failure_timestamps.end() &&
+                              found->second.incarnation() == timestamp.incarnation() &&
+                              Duration(timestamp.time_ns() - found->second.time_ns()) >
+                                  environment_.tuning().GetStatusTimeout(environment_.topology());
 }
 
 void FailureClassifier::AdvanceControlInterval(const runtime::ServerSet& view) {
@@ -74,6 +73,7 @@ FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure&
   if (!stalls_) stalls_ = Stalls{.start_time = now};
   Stalls& stalls = *stalls_;
   ++stalls.count;
+  stalls.has_other_cause |= std::exchange(has_requested_exit_, false);
   stalls.attempt_duration_sum += now - attempt_start_time_;
   resumption_time_.reset();
   uint32_t repetition_count = 0;
@@ -110,7 +110,7 @@ FailureClassifier::Diagnosis FailureClassifier::CountStall(const AttemptFailure&
     return {.are_servers_faulty = true};
   }
   if (!failing_partition) return {.are_servers_faulty = true, .are_batches_faulty = true};
-  if (stalls.has_resumed_server) {
+  if (stalls.has_other_cause) {
     control_.reset();
   } else if (control_) {
     return {.are_servers_faulty = true,

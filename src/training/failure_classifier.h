@@ -44,7 +44,10 @@ class FailureClassifier {
   void ObserveStatus(NodeId server, const wire::Timestamp& timestamp);
   // A network that breaks links or loses messages explains the stalls so far.
   void ObserveNetworkFault() { stalls_.reset(); }
+  // A server has had SIGTERM or SIGINT, which no batch can cause.
+  void ObserveRequestedExit() { has_requested_exit_ = true; }
   void ObservePreparedStep() {
+    has_requested_exit_ = false;
     stalls_.reset();
     has_seen_error_ = false;
   }
@@ -62,7 +65,8 @@ class FailureClassifier {
     std::map<PartitionId, uint32_t> group_failure_counts;
     // For each server that was the last of its group to fail, its last report before that.
     std::map<NodeId, wire::Timestamp> failure_timestamps;
-    bool has_resumed_server = false;  // One of those processes has neither ended nor hung.
+    // One of those processes has neither ended nor hung, or a server was asked to exit.
+    bool has_other_cause = false;
   };
 
   enum class ControlResult { kPending, kGroupSurvived, kGroupFailed };
@@ -85,6 +89,7 @@ class FailureClassifier {
   // Since the last prepared step. Replayed steps do not count.
   std::optional<Stalls> stalls_;
   bool has_seen_error_ = false;
+  bool has_requested_exit_ = false;  // Since the last stall.
   std::optional<ControlInterval> control_;
   TimePoint attempt_start_time_ = environment_.GetTime();
   runtime::ServerSet attempt_view_;

@@ -76,7 +76,10 @@ class AsioEventLoop final : public EventLoop {
       signals.add(SIGTERM);
       signals.add(SIGINT);
       signals.async_wait([this](error_code error, int) {
-        if (!error) Stop();
+        if (error) return;
+        if (context_.options.on_stop_signal) context_.options.on_stop_signal();
+        FlushMessages();
+        Stop();
       });
     }
     ScheduleHealthCheck();

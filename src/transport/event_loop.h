@@ -29,6 +29,9 @@ struct EventLoopOptions {
   // Peers are refused if they cannot speak the cluster version.
   runtime::VersionRange cluster_versions = runtime::GetSupportedClusterVersions();
   bool stop_on_signals = true;  // SIGTERM and SIGINT, while Run runs.
+  // Runs on the node's thread before such a signal stops the loop. Its messages are sent once,
+  // without waiting. May be null.
+  std::function<void()> on_stop_signal;
   // The replacements that are known at the start; a missing count is 0. Peers add to them. A peer
   // with a lower count of its own is refused, and a higher count for `self` ends Run with
   // MakeReplacedError.

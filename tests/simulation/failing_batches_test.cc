@@ -275,6 +275,26 @@ TEST(FailingServerTest, LostRequestAfterAControlIntervalDoesNotStopCommits) {
   });
 }
 
+// As the next test, but the server announces its exit, as it does on SIGTERM.
+TEST(FailingServerTest, RequestedRestartsAtEveryAttemptRefuseNoBatch) {
+  RunScenario({.partition_count = 1, .replica_count = 1}, [](Simulation& run) {
+    wire::Envelope last_status;
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      if (message.has_server_status()) last_status = message;
+      if (!message.has_training_request() || message.training_request().is_replay()) return true;
+      run.scheduler.Schedule(0s, [=, &run]() mutable {
+        last_status.mutable_server_status()->set_is_exiting(true);
+        run.cluster.Deliver(receiver, run.cluster.GetCoordinator(), last_status);
+        run.cluster.Kill(receiver, Crash::kProcess, 100ms);
+      });
+      return false;
+    });
+    run.scheduler.RunFor(120s);
+    run.cluster.set_interceptor(nullptr);
+    EXPECT_EQ(run.clients.counters().failed_batch_count, 0);
+  });
+}
+
 // An open bug, so this asserts the violation: journal/bug-group-restarts-count-against-a-batch.md.
 TEST(KnownIssueTest, RepeatedRestartsOfAGroupGetAValidBatchRefused) {
   RunScenario({.partition_count = 1, .replica_count = 1}, [](Simulation& run) {

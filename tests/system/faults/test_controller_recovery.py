@@ -106,6 +106,13 @@ def test_restart_with_an_old_training_log_beside_a_down_controller_loses_no_batc
     assert gateway.get_model_state() == model_state
 
 
+def test_server_announces_a_requested_exit(create_scenario):
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    cluster.wait_until_healthy()
+    assert cluster.stop_node("server-0", signal.SIGTERM) == 0
+    cluster.wait_for_log_line("server-0 was asked to exit")
+
+
 def test_controller_exits_although_no_other_takes_its_handover(create_scenario):
     cluster = start_cluster_of(create_scenario, FaultCluster, 3)
     with cluster.pause_nodes("controller-0", "controller-2"):
