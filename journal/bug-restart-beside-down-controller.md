@@ -70,7 +70,14 @@ Another model reviewed this argument before the fix landed, and found no hole.
 
 A first version drew independent faults, and missed all five in 1,000 seeds: only 600 of its 32,000 faults led to a start by handover. Each round now begins with a handover.
 
+## Beside a hung disk
+
+A model that tested this fix froze the third controller's file system. That controller stays reachable, so it could get the handover. It also let R propose, and S dropped the handover for a ballot that D never promised.
+The receiver must now complete an fsync, and a controller with a matching handover proposes before any other. It drops one that its own WAL refutes, so that others can propose.
+An exiting controller no longer counts toward a cold start, for which S ended its member before the handover came; the simulation found that.
+All of these only choose who acts, so the argument is unchanged. `RestartBesideAHungDiskUsesTheHandover` has the case.
+
 ## Cost, and what stays open
 
-A controller's exit takes about 0.1 s longer, and at most 3 s if no voter answers. A crash beside a down controller, and any restart beside two down ones of five, still wait for a third controller
+A controller's exit takes about 0.1 s longer, and at most 3 s if no voter answers. A crash beside a down controller, the end of the receiver before R returns, and any restart beside two down ones of five, still wait for a third controller
 (`test_restarted_controller_of_a_bare_majority_restores_service`). With five, the second survivor would have to prove that its member ran until the proposal. That was not built.

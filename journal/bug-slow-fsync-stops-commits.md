@@ -43,5 +43,5 @@ Only a controller that waits for a transaction acts, so an idle follower costs n
 - **Rejected on paper.** Slowing a member's clock with `SIGSTOP` and `SIGCONT` needs no change to ordinary failover, but adds its period to every hop.
 - **Upgrades.** A controller of 622ba7d2 starts no election, so members get the long timeout only when they start in cluster version 5.
 
-**Tests.** `ElectionTriggerTest` has the rules. `test_commits_go_on_when_every_fsync_becomes_slow` was an expected failure with a limit of 10 s for each batch. The slowest run came too close to that for a busy CI machine,
-so it now asserts the cause instead: no member is replaced. `test_failover_does_not_wait_for_the_election_timeout_of_etcd` replaces the two tests that a timeout shortens.
+**Tests.** `ElectionTriggerTest` has the rules. `test_commits_go_on_when_every_fsync_becomes_slow` was an expected failure with a limit of 10 s for each batch, which the slowest run came close to.
+It now also asserts that no member is replaced. `test_failover_does_not_wait_for_the_election_timeout_of_etcd` replaces the two tests that a timeout shortens.

@@ -179,13 +179,17 @@ bool BootstrapProtocol::IsHandoverFinished(TimePoint now) const {
 }
 
 // A failed controller counts as reachable for kReportLifetime, so the receiver must have answered.
+// Its disk must have done so too, or it could store no promise.
 void BootstrapProtocol::ChooseHandoverReceiver(TimePoint now) {
   OwnHandover& handover = *own_handover_;
   if (!handover.is_possible || !handover.disk || handover.receiver_index) return;
   const ReportList reports = ListReports(now);
   TimePoint latest_echo_time = handover.start_time;
   for (uint32_t index = 0; index < reports.size(); ++index) {
-    if (!IsCurrentVoter(reports[index]) || peers_[index].echoed_time < latest_echo_time) continue;
+    if (!IsCurrentVoter(reports[index]) || !reports[index]->has_sync_latency() ||
+        peers_[index].echoed_time < latest_echo_time) {
+      continue;
+    }
     latest_echo_time = peers_[index].echoed_time;
     handover.receiver_index = index;
     handover.send_time = next_report_time_ = now;
@@ -217,6 +221,14 @@ bool BootstrapProtocol::CanSeedByHandover(const ReportList& promises) const {
          own_copy.membership_index() <= handover->copy().commit_index();
 }
 
+bool BootstrapProtocol::IsHandoverPromisePending(const ReportList& reports) const {
+  return proposed_ballot_ > generation_.number() &&
+         std::ranges::any_of(std::views::iota(size_t{0}, reports.size()), [&](size_t index) {
+           return peers_[index].handover && reports[index] &&
+                  reports[index]->phase() == gate::STOPPING;
+         });
+}
+
 void BootstrapProtocol::DropHandovers() {
   for (Peer& peer : peers_) peer.handover.reset();
 }
@@ -233,7 +245,14 @@ TimePoint BootstrapProtocol::Advance(TimePoint now) {
     last_busy_duration_ = now - *std::exchange(busy_start_time_, std::nullopt);
     reread_time_ = now + kRereadInterval;
   }
-  report_.set_can_propose((CanColdStart(now) || FindMatchingHandover(reports) != nullptr) &&
+  // A handover that this disk refutes must not keep the others from proposing.
+  if (report_.phase() == gate::STOPPED && FindMatchingHandover(reports) != nullptr &&
+      !CanSeedByHandover(reports)) {
+    DropHandovers();
+  }
+  report_.set_holds_handover(FindMatchingHandover(reports) != nullptr ||
+                             IsHandoverPromisePending(reports));
+  report_.set_can_propose((CanColdStart(now) || report_.holds_handover()) &&
                           !report_.is_backing_off() && !IsHostHung(now));
   report_.set_can_reconfigure(
       IsWorkingVoter(&report_) && std::ranges::any_of(reports, [&](const gate::Report* report) {
@@ -280,6 +299,12 @@ ReportList BootstrapProtocol::ListReportsSince(TimePoint start_time) const {
   }
   reports[options_.self_index] = &report_;
   return reports;
+}
+
+bool BootstrapProtocol::IsSyncLatencyNeeded(TimePoint now) const {
+  return std::ranges::any_of(ListReports(now), [](const gate::Report* report) {
+    return report && (report->awaits_transaction() || report->is_exiting());
+  });
 }
 
 bool BootstrapProtocol::IsTransactionLate(TimePoint now) const {
@@ -386,7 +411,11 @@ uint32_t BootstrapProtocol::CountReportsSince(TimePoint start_time) const {
 }
 
 bool BootstrapProtocol::CanColdStart(TimePoint now) const {
-  return CountReachable(now) >= GetColdStartQuorum(IsOutageAccepted(ListReports(now)));
+  const ReportList reports = ListReports(now);
+  // An exiting controller gives no promise, and its handover needs a running member.
+  return std::ranges::count_if(reports, [](const gate::Report* report) {
+           return report && !report->is_exiting();
+         }) >= GetColdStartQuorum(IsOutageAccepted(reports));
 }
 
 Duration BootstrapProtocol::GetRoundTripTime(TimePoint now) const {
@@ -430,21 +459,27 @@ void BootstrapProtocol::ProposeIfNeeded(const ReportList& reports, TimePoint now
   const bool is_requested = std::ranges::any_of(reports, [&](const gate::Report* report) {
     return IsCurrentVoter(report) && report->requests_cold_start();
   });
-  const auto proposer = std::ranges::find_if(
-      reports, [](const gate::Report* report) { return report && report->can_propose(); });
-  if ((has_quorum && !is_requested) || proposer == reports.end() || *proposer != &report_) {
+  // Another's ballot would end a handover, and a reachable third controller may never promise.
+  const gate::Report* proposer = std::ranges::max(reports, {}, [](const gate::Report* report) {
+    return report && report->can_propose() ? 1 + report->holds_handover() : 0;
+  });
+  if ((has_quorum && !is_requested) || !report_.can_propose() || proposer != &report_) {
     outage_start_time_.reset();
     return;
   }
 
   const uint32_t present_count = std::ranges::count_if(reports, IsPresent);
-  Duration delay = present_count > majority() || FindMatchingHandover(reports) != nullptr
-                       ? kSuspectedOutageDelay
-                       : kBareMajorityDelay;
+  Duration delay = present_count > majority() || report_.holds_handover() ? kSuspectedOutageDelay
+                                                                          : kBareMajorityDelay;
   if (present_count == options_.controller_count && !has_quorum) delay = kConfirmedOutageDelay;
   if (!outage_start_time_) outage_start_time_ = now;
   const TimePoint decision_time = *outage_start_time_ + delay;
   if (now < decision_time) return;
+  // A voter may hold this controller's handover, and says so once it has seen this disk.
+  const ReportList recent_reports = ListReportsSince(*outage_start_time_);
+  for (uint32_t index = 0; index < reports.size(); ++index) {
+    if (IsCurrentVoter(reports[index]) && !recent_reports[index]) return;
+  }
   // A failed controller counts as reachable for kReportLifetime. A working majority stops only for
   // a cold start whose quorum has reported after the decision.
   if (has_quorum &&
@@ -455,7 +490,11 @@ void BootstrapProtocol::ProposeIfNeeded(const ReportList& reports, TimePoint now
   const uint64_t round = promised_ballot() / options_.controller_count + 1;
   proposed_ballot_ = round * options_.controller_count + options_.self_index;
   proposal_time_ = now;
+  const bool holds_handover = report_.holds_handover();
   StopMember(proposed_ballot_);
+  // The next report must not invite another proposal.
+  report_.set_can_propose(true);
+  report_.set_holds_handover(holds_handover);
 }
 
 void BootstrapProtocol::CreateGenerationIfPromised(const ReportList& reports, TimePoint now) {

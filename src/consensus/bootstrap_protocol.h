@@ -84,6 +84,8 @@ class BootstrapProtocol {
   ReportList ListReportsSince(TimePoint start_time) const;
   // Whether any reachable controller reports `awaits_transaction`.
   bool IsTransactionLate(TimePoint now) const;
+  // Whether a reachable controller reports that, or looks for the receiver of its handover.
+  bool IsSyncLatencyNeeded(TimePoint now) const;
   // True if `report` comes from a voter of the newest generation, which no known ballot supersedes.
   bool IsCurrentVoter(const gate::Report* report) const;
   // Likewise for a voter or a learner.
@@ -134,6 +136,8 @@ class BootstrapProtocol {
 
   // The handover of a controller in `reports` whose disk has not changed since, or nullptr.
   const gate::DiskState* FindMatchingHandover(const ReportList& reports) const;
+  // Whether the sender of a handover is storing this controller's ballot, and so reports no copy.
+  bool IsHandoverPromisePending(const ReportList& reports) const;
   bool CanSeedByHandover(const ReportList& promises) const;
 
   void DropHandovers();

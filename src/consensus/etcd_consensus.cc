@@ -213,8 +213,13 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
     } else if (!late_start_time_ || was_paused) {
       late_start_time_ = now;
     }
+    // The disk may have hung since the previous sample.
+    if (sync_latency_ && next_sample_time_ == kDistantFuture &&
+        now - sample_start_time_ > kLateTransactionDelay + 4 * *sync_latency_) {
+      sync_latency_.reset();
+    }
     gate_.SetElectionFields(late_start_time_.has_value(), sync_latency_);
-    if (!monitor_ || !gate_.IsTransactionLate(now)) {
+    if (!monitor_ || !gate_.IsSyncLatencyNeeded(now)) {
       if (now >= next_sample_time_) sync_latency_.reset();
     } else if (now >= next_sample_time_) {
       MeasureSyncLatency();
@@ -222,6 +227,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   }
 
   void MeasureSyncLatency() {
+    sample_start_time_ = loop_.GetTime();
     next_sample_time_ = kDistantFuture;
     runtime::RunJobWithResult(
         loop_, runtime::JobQueue::kDiskRead,
@@ -419,6 +425,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
   std::optional<TimePoint> late_start_time_;  // Since when the reports have `awaits_transaction`.
   TimePoint advance_time_ = kDistantPast;
   std::optional<Duration> sync_latency_;
+  TimePoint sample_start_time_ = kDistantPast;
   TimePoint next_sample_time_ = kDistantPast;  // kDistantFuture during a sample.
 
   // Advance runs after every event of the process, and skips the bootstrap protocol unless it is

@@ -85,6 +85,21 @@ class Simulation {
     return restarted.gate->report().is_serving();
   }
 
+  // One controller stays reachable with a hung disk. Returns whether a second one serves after a
+  // restart.
+  bool RestartBesideHungDisk() {
+    reorders_events_ = false;  // As on a link. An outdated report can cause a second proposal.
+    Machine& hung = machines_[random_.DrawBelow(3)];
+    Machine& restarted = machines_[(hung.index + 1 + random_.DrawBelow(2)) % 3];
+    hung.is_disk_hung = hung.is_member_cut_off = hung.status.is_stalled = true;
+    RunTicks(100);
+    Stop(restarted);
+    RunTicks(100);
+    Restart(restarted);
+    RunTicks(1000);
+    return restarted.gate->report().is_serving();
+  }
+
   // Controller 2 has the handover of controller 0, and promises that one's ballot. It is cut off
   // before it hears of the generation. Controller 0 then returns to its disk of the handover.
   void HideGenerationFromHandoverReceiver() {
@@ -93,6 +108,8 @@ class Simulation {
     Crash(machines_[1]);
     Stop(restarted);
     const gate::DiskState snapshot = restarted.disk;
+    // With a disk that matches the handover, controller 2 would propose.
+    restarted.disk.set_member_nonce(0);
     Restart(restarted);
     Restart(machines_[1]);
     while (survivor.gate->report().phase() == gate::VOTER) RunTick();
@@ -201,6 +218,7 @@ class Simulation {
 
     void StopMember(uint64_t ballot) override {
       member_id = 0;
+      if (is_disk_hung) return;
       simulation->Schedule(*this, [this, ballot] {
         disk.set_promised_ballot(std::max(disk.promised_ballot(), ballot));
         gate->HandleStopped(disk);
@@ -230,6 +248,7 @@ class Simulation {
     uint32_t index = 0;
     uint32_t cut_receivers = 0;  // A bit mask.
     bool is_member_cut_off = false;
+    bool is_disk_hung = false;  // StopMember then never ends.
     TimePoint pause_end_time;
     gate::DiskState disk;
     gate::DiskState old_disk;
@@ -241,7 +260,8 @@ class Simulation {
   };
 
   void Schedule(Machine& machine, std::function<void()> event) {
-    const Duration delay = random_.DrawBelow(random_.DrawBool(0.01) ? 1500 : 40) * 1ms;
+    const Duration delay =
+        (reorders_events_ ? random_.DrawBelow(random_.DrawBool(0.01) ? 1500 : 40) : 20) * 1ms;
     if (machine.gate) machine.events.emplace(now_ + delay, std::move(event));
   }
 
@@ -326,7 +346,10 @@ class Simulation {
         machine.events.extract(machine.events.begin()).mapped()();
       }
       machine.member_id == 0 ? void(machine.status = {}) : RunMember(machine);
-      if (machine.gate) machine.gate->Advance(now_);
+      if (!machine.gate) continue;
+      machine.gate->SetElectionFields(/*awaits_transaction=*/false,
+                                      machine.is_disk_hung ? std::nullopt : std::optional(1ms));
+      machine.gate->Advance(now_);
     }
   }
 
@@ -443,6 +466,7 @@ class Simulation {
   std::vector<Machine> machines_;
   std::map<uint64_t, ModelCluster> clusters_;
   int64_t acknowledged_revision_ = 0;
+  bool reorders_events_ = true;
   bool has_seen_all_members_ = false;
   bool empties_several_disks_ = false;
   bool has_lost_all_disks_ = false;
@@ -492,6 +516,15 @@ TEST(BootstrapProtocolTest, RestartBesideADownControllerNeedsTheDiskOfTheHandove
     }
     ASSERT_TRUE(simulation.Recover());
     ASSERT_FALSE(simulation.has_lost_write());
+  }
+}
+
+TEST(BootstrapProtocolTest, RestartBesideAHungDiskUsesTheHandover) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    Simulation simulation(3, seed);
+    ASSERT_TRUE(simulation.Recover());
+    EXPECT_TRUE(simulation.RestartBesideHungDisk()) << "seed " << seed;
+    ASSERT_FALSE(simulation.has_lost_write()) << "seed " << seed;
   }
 }
 

@@ -15,6 +15,24 @@ from known_issue import (
 pytestmark = known_issue
 
 
+def test_restarted_controller_restores_service_without_the_receiver_of_its_handover(
+    configure_cluster,
+):
+    cluster = configure_cluster()
+    cluster.start()
+    gateway = cluster.get_gateway()
+    with cluster.pause_nodes("controller-2"):
+        cluster.stop_node("controller-1", signal.SIGTERM)
+    gateway.train_batch(make_batch(0))
+    cluster.kill_nodes("controller-0")
+    wait_until(lambda: not is_scoring(gateway), "scores are refused")
+    cluster.start_nodes("controller-1")
+    check_promise(
+        poll_condition(lambda: is_scoring(gateway), 10),
+        "a majority of the controllers has run for 10 s with intact disks, and no score is served",
+    )
+
+
 @pytest.mark.parametrize(
     ("controller_count", "signal_number"), [(3, signal.SIGKILL), (5, signal.SIGTERM)]
 )

@@ -1,4 +1,4 @@
-// Every host is as noisy as the worst hundredth of a large cluster (journal/noisy-hosts.md).
+// Every host is as noisy as the worst 0.5% of a large cluster (journal/noisy-hosts.md).
 #include "tests/simulation/known_issue.h"
 #include "tests/simulation/models.h"
 #include "tests/simulation/noisy_hosts.h"
@@ -9,13 +9,13 @@ namespace {
 
 // A stall removes a server or replaces the coordinator, and what remains has broken links.
 TEST(LastingNoiseTest, KnownIssueStallsBesideBrokenLinksInterruptService) {
-  ExpectKnownViolation(40, [](uint64_t seed) {
+  ExpectKnownViolation(1, [](uint64_t seed) {
     Simulation run(seed, MakeDenseModel(/*layer_count=*/2, /*layer_size=*/6),
                    {.partition_count = 2, .replica_count = 3, .gateway_count = 3});
     run.clients.AddScorer(500ms);
     run.ExpectProgress();
     NoiseOptions options;
-    options.min_quantile = 0.99;
+    options.min_quantile = 0.995;
     const NoisyHosts noise(run.scheduler, run.cluster, options, seed);
     ExpectServiceUnderPartialFaults(run);
     const std::string& failure = run.scheduler.failure();

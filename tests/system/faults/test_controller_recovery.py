@@ -401,5 +401,7 @@ def test_commits_go_on_when_every_fsync_becomes_slow(create_scenario):
             with cluster.pause_processes(cluster.list_pids(name)[1:], min_seconds=2):
                 pass
         for sequence in range(1, 10):
+            start_time = time.monotonic()
             cluster.get_gateway().train_batch(make_batch(sequence))
+            assert time.monotonic() - start_time <= 10
     assert cluster.count_log_lines("etcd: starting in generation") == start_count
