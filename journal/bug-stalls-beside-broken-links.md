@@ -8,5 +8,5 @@ Found by a model that simulated [noisy hosts](noisy-hosts.md#the-missed-liveness
 - **Result.** Neither seed fails any more, and one other of the 100 does, with 6 probes.
 - **Test.** `StalledAttemptTest.OnlyServerThatAGatewayReachesOutlastsShortPauses` fails without the fix.
 - **Cost.** While a gateway has such broken links, the death of that server stops commits for up to a second.
-- **Open.** In that seed, controllers that each miss other servers take over from each other after every stall, and each starts a recovery. No fix was tried.
+- **Open.** That is too rare for an expected failure, which now has stalls for half of the time, and fails in 6 of 24 seeds. In the one of 100, controllers that each miss other servers take over from each other after every stall, and each starts a recovery. No fix was tried.
   With `--noise always`, seed 9400014 had nine partitions with one remaining server each, and a score met stalls for its whole timeout of a second. No choice of servers helps there.
