@@ -13,5 +13,5 @@ Found by a model testing the known issues.
 | Equal weights and pinned replicas | Chosen. The case passed in all five rounds of one run. |
 | 429 whenever the weights differ | Not built. They nearly always do, so an oversized batch would never get a final answer. |
 
-- **Tests.** `SlowReplicasGetNoBatchRejectedForItsMemory` replaces the manual system test, which depended on timing. It injects the servers' reports, because in the simulator's small models the deltas reach the budget before the gradients.
+- **Tests.** `SlowReplicasGetNoBatchRejectedForItsMemory` runs in CI, and `test_slow_replica_does_not_get_a_valid_batch_413` stays manual. The former injects the servers' reports, because in the simulator's small models the deltas reach the budget before the gradients.
 - **Cost.** With replicas, an oversized batch takes one more attempt. That attempt runs at the speed of the slowest trainer. Routers of 622ba7d2 ignore the field.

@@ -137,6 +137,14 @@ TEST(ConfigurationChangeTest, RemovedNodesUseUpOnlyTheirIdsFromClusterVersion5) 
   for (const wire::ConfiguredNode& node : earlier.nodes()) ASSERT_NE(node.host(), "");
 }
 
+// It asserts the violation; see journal/bug-removed-nodes-fill-configuration.md.
+TEST(ConfigurationChangeTest, KnownIssueRemovedNodesUseUpTheIds) {
+  const Topology topology = ExhaustConfiguration(kClusterVersion5);
+  EXPECT_EQ(topology.server_count(), 3);
+  EXPECT_TRUE(absl::IsOutOfRange(
+      PlanChange(MakeAddition(32), topology, ListAllExcept(topology), kClusterVersion5).status()));
+}
+
 TEST(ConfigurationChangeTest, EarlierIdOfAMovedServerKeepsItsAddress) {
   Topology topology = MakeTopology({3, 3});
   ConfigurationBuilder builder(topology);

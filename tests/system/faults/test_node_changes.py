@@ -191,7 +191,7 @@ def test_removal_is_reported_although_the_first_gateway_reaches_no_server(create
         wait_until(lambda: gateway.fetch_json("/v1/status")["phase"] == "blocked", "it is blocked")
         # A command asks the other gateway if one status has the phase `unknown`, as under load.
         for name in servers[2:]:
-            run_neurocut("cluster", "remove", name, deployment=cluster.output_directory, timeout=30)
+            run_neurocut("cluster", "remove", name, deployment=cluster.output_directory, timeout=15)
             assert all(node["name"] != name for node in cluster.fetch_report(1)["nodes"])
 
 
