@@ -9,7 +9,8 @@ A batch may have 10 keys for each row, also on `622ba7d2`. If that is too few, a
 Rejected: skipping every row up to the remembered time. The statement is about one file, so that would silently drop late events and other sources' rows. Storing ordinary id keys would let a false statement override its correction.
 
 **Two bugs of the first fix,** found by a model before the release. It read the keys only without a statement, so `--assume new`, which the refusal of one late event advised, also sent all stated rows again.
-And the keys outlived a statement that corrected them, so later files skipped rows that the model lacked. Now they precede `new`, depend on the statement's version, and `learned-rows` revokes them.
+And the keys outlived a statement that corrected them, so later files skipped rows that the model lacked. Now they precede `new`, depend on the statement's time, and `learned-rows` or an earlier time revokes them.
+Keys that depended on the statement's version failed: a rerun with the same statement cancelled them (`RepeatedStatementKeepsItsRows`). After a correction, each overlapping file needs that statement again.
 `NewSendsALateEventButNoRowOfAnEarlierStatement` and `CorrectionCancelsTheRowsOfAnEarlierStatement` show both.
 
 **Cost.** Those keys count toward the remembered ids. A file that begins within such an interval, or part files that share one, are still refused for it.

@@ -42,12 +42,12 @@ BatchSender::BatchSender(BlockingClient& client, RowSpool& spool, const wire::Fi
 
 Status BatchSender::SendBatches(const SendPlan& plan, std::span<const ScheduledBatch> batches) {
   if (!plan.stated_rows.empty()) {
-    stated_keys_ = ListStatedKeys(spool_, plan.stated_rows, common_rows_.searched_version(),
+    stated_keys_ = ListStatedKeys(spool_, plan.stated_rows, common_rows_.learned_until(),
                                   CountSpareKeys(spool_, batches));
     std::ranges::reverse(stated_keys_);
   }
-  if (plan.revoked_statement_version) {
-    stated_keys_.push_back(MakeRevocationKey(*plan.revoked_statement_version));
+  if (plan.revoked_statement_time) {
+    stated_keys_.push_back(MakeRevocationKey(*plan.revoked_statement_time));
   }
   absl::flat_hash_set<const FilePlan*> started_files;
   while (!batches.empty()) {

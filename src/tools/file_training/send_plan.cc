@@ -259,6 +259,9 @@ class Planner {
     // Without ids, each file moves the horizon for the next. An empty model takes all of them.
     const bool moves_horizon = spool_.keys().empty() && full_horizon.has_time();
     std::vector<uint64_t> stated_rows;
+    // Of all files, because the statement that their refusal advises applies to all.
+    std::vector<uint64_t> unproven_rows;
+    std::optional<Horizon> unproven_horizon;  // That of the first.
     for (size_t file_index = 0; file_index < histories_.size(); ++file_index) {
       const SpooledFile& file = spool_.files()[file_index];
       if (std::ranges::none_of(file.row_indices(),
@@ -276,7 +279,6 @@ class Planner {
       relies_on_statement_ |= run && run->relies_on_statement != 0;
       RETURN_IF_ERROR(SkipRowsOfEarlierStatement(file, get_horizon));
       int64_t max_time = full_horizon.time();
-      std::vector<uint64_t> unproven_rows;
       for (const uint64_t row : file.row_indices()) {
         if (!new_rows_[row]) continue;
         if (!IsAfter(row, get_horizon(row))) {
@@ -293,11 +295,14 @@ class Planner {
         if (moves_horizon && new_rows_[row])
           max_time = std::max(max_time, spool_.times()[row].last);
       }
-      if (!unproven_rows.empty()) {
-        return MakeUnprovenRowsError(spool_, unproven_rows, get_horizon(unproven_rows.front()),
-                                     histories_[file_index].similar_prefix_row_count);
+      if (!unproven_rows.empty() && !unproven_horizon) {
+        unproven_horizon = get_horizon(unproven_rows.front());
       }
       if (moves_horizon) full_horizon.set_time(max_time);
+    }
+    if (unproven_horizon) {
+      return MakeUnprovenRowsError(spool_, unproven_rows, *unproven_horizon,
+                                   histories_.front().similar_prefix_row_count);
     }
     has_only_new_rows_ &= stated_rows.empty();
     AddNote("that --assume calls learned", stated_rows);
@@ -305,16 +310,17 @@ class Planner {
     if (options_.statements.learned_until && !spool_.keys().empty()) {
       plan_.stated_rows = std::move(stated_rows);
     }
-    if (options_.statements.learned_row_count && options_.statement_version != 0 &&
-        !spool_.keys().empty()) {
-      plan_.revoked_statement_version = options_.statement_version;
+    // The cluster keeps only the latest time, so it cannot show these corrections.
+    if (options_.statements.DeclaresLearnedRows() && !spool_.keys().empty() &&
+        options_.statements.learned_until < options_.statement_time) {
+      plan_.revoked_statement_time = options_.statement_time;
     }
     return OkStatus();
   }
 
   // This precedes `--assume new`, which a refusal advises only for the other rows.
   Status SkipRowsOfEarlierStatement(const SpooledFile& file, const auto& get_horizon) {
-    if (spool_.keys().empty() || spool_.times().empty() || options_.statement_version == 0 ||
+    if (spool_.keys().empty() || spool_.times().empty() || !options_.statement_time ||
         options_.statements.DeclaresLearnedRows()) {
       return OkStatus();
     }
@@ -324,7 +330,7 @@ class Planner {
     }
     if (unproven_rows.empty()) return OkStatus();
     ASSIGN_OR_RETURN(const std::vector<uint64_t> rows,
-                     FetchStatedRows(client_, spool_, options_.statement_version, unproven_rows));
+                     FetchStatedRows(client_, spool_, *options_.statement_time, unproven_rows));
     for (const uint64_t row : rows) new_rows_[row] = false;
     relies_on_statement_ |= !rows.empty();
     has_only_new_rows_ &= rows.empty();

@@ -35,8 +35,8 @@ struct FilePlan {
 struct SendPlan {
   std::vector<FilePlan> files;  // One for each of the spool's.
   std::vector<std::string> notes;
-  std::vector<uint64_t> stated_rows;                  // The rows with ids that learned-until skips.
-  std::optional<uint64_t> revoked_statement_version;  // See MakeRevocationKey.
+  std::vector<uint64_t> stated_rows;              // The rows with ids that learned-until skips.
+  std::optional<int64_t> revoked_statement_time;  // See MakeRevocationKey.
   uint64_t changed_row_count = 0;  // Skipped by a statement, although their values differ.
 };
 
@@ -48,7 +48,7 @@ struct PlanOptions {
   // The cluster's reply to a query before all others.
   uint64_t searched_version = 0;
   bool has_learned_ids = false;
-  uint64_t statement_version = 0;  // FileDeclaration.learned_until_version.
+  std::optional<int64_t> statement_time;  // FileDeclaration.learned_until.
 };
 
 // Fails with kAlreadyExists if a row is neither provably learned nor provably new, and no statement

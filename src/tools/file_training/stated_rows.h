@@ -3,8 +3,7 @@
 //
 // The keys are stored beside those of the new rows, and are part of the disk format. If they are
 // too many, one key covers all stated rows of a second, a minute, an hour or a day. They depend on
-// the statement's version, FileDeclaration.learned_until_version, so a later statement replaces
-// them.
+// the statement's time, so one with a later time replaces them.
 #pragma once
 
 #include <cstdint>
@@ -20,15 +19,15 @@ namespace neurocut::tools {
 // Returns the keys of `rows` for the shortest interval that gives at most `max_key_count`, or else
 // for days. Those of the latest rows come first. `spool` must have ids and times.
 std::vector<runtime::RowKey> ListStatedKeys(const RowSpool& spool, std::span<const uint64_t> rows,
-                                            uint64_t statement_version, size_t max_key_count);
+                                            int64_t statement_time, size_t max_key_count);
 
-// Cancels the keys of that statement. `learned-rows` stores it, since it changes no declaration.
-runtime::RowKey MakeRevocationKey(uint64_t statement_version);
+// Cancels the keys of that statement. `learned-rows`, or an earlier `learned-until`, stores it.
+runtime::RowKey MakeRevocationKey(int64_t statement_time);
 
 // Returns those of `rows` whose key the cluster has. The key of an
 // interval matches only if `rows` has exactly its stated rows. `spool` must have ids and times.
 StatusOr<std::vector<uint64_t>> FetchStatedRows(BlockingClient& client, const RowSpool& spool,
-                                                uint64_t statement_version,
+                                                int64_t statement_time,
                                                 std::span<const uint64_t> rows);
 
 }  // namespace neurocut::tools

@@ -53,7 +53,9 @@ class Trainer {
                         .is_sorted_by_time = IsSortedByTime(spool_, options_),
                         .searched_version = searched_version,
                         .has_learned_ids = state.has_ids(),
-                        .statement_version = state.declaration().learned_until_version()});
+                        .statement_time = state.declaration().has_learned_until()
+                                              ? std::optional(state.declaration().learned_until())
+                                              : std::nullopt});
       Status status = plan.status();
       if (plan.ok()) {
         ASSIGN_OR_RETURN(const std::vector<ScheduledBatch> batches, ScheduleFileBatches(*plan));

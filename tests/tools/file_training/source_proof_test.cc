@@ -75,6 +75,26 @@ TEST_F(SourceProofTest, CorrectionCancelsTheRowsOfAnEarlierStatement) {
   }
 }
 
+TEST_F(SourceProofTest, RepeatedStatementKeepsItsRows) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 50)), OkStatus());
+  const std::string statement = fmt::format("learned-until={}", events[49].time);
+  for (const size_t end : {60, 70}) {
+    ASSERT_EQ(Train("b.csv", Slice(events, 20, end),
+                    {.id_column = "id", .time_column = "time", .statements = {statement}}),
+              OkStatus());
+  }
+  ASSERT_EQ(Train("c.csv", Slice(events, 30, 100)), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(SourceProofTest, RefusalNamesTheUnprovenRowsOfEveryFile) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 50), with_times), OkStatus());
+  const Status status = TrainPaths({WriteFile("b.csv", Slice(events, 49, 60)),
+                                    WriteFile("c.csv", Slice(events, 10, 30))})
+                            .status();
+  EXPECT_THAT(status, api::IsError(kAlreadyExists, "b.csv and lines 2 to 21 of"));
+}
+
 TEST_F(SourceProofTest, StatementBesideFewNewRowsCoversWholeIntervals) {
   // The second minute begins with events[59].
   ASSERT_EQ(Train("a.csv", Slice(events, 0, 90)), OkStatus());
