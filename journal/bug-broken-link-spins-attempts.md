@@ -8,6 +8,6 @@ Found by a model testing long faults.
 - **Fix.** After eight failures in a row, attempts start 25 ms further apart each time, up to a second. The delay counts from an attempt's start, so slow failures get none. Repetitions and failed dials are logged at powers of two.
 - **Rejected on paper.** Making the stall detector wait before it believes an old silence would miss the second loop.
 - **Failed attempt.** The delay first also followed a recovery. The refusal of a batch that crashes its servers then came after its request had timed out, so the client never saw it.
-- **Tests.** `StalledAttemptTest.BrokenLinkWithoutReplicasRepeatsFewAttempts` counted 4,700 attempts in a minute of reset links, and 26,000 lines with dropped packets. It replaces the expected failure on real processes,
-  which took a minute. `DeadPeerTest.IsLoggedLessAndLessOften` has the dials.
+- **Tests.** `StalledAttemptTest.BrokenLinkWithoutReplicasRepeatsFewAttempts` counted 4,700 attempts in a minute of reset links, and 26,000 lines with dropped packets. The former expected failure on real processes is a manual test,
+  since it takes a minute. `DeadPeerTest.IsLoggedLessAndLessOften` has the dials.
 - **Cost.** Training resumes up to a second later after such a cut. A link that is reset for good still costs two lines a second.

@@ -7,6 +7,6 @@ Found by a model testing the documented limits.
   In the other, the paused server resumed and answered the coordinator first, so the reports from its pause looked like a broken link.
 - **Fix.** The policy drops no server for a link while all chosen servers of some group are late or have just returned. No step could commit then anyway. The stall detector ignores a report if one end
   has just ended a silence, for as long as that lasted, up to the link timeout. A report is repeated if its link is really broken.
-- **Tests.** `StalledAttemptTest.PausedGroupCostsTheOtherGroupsNoServer` had no removal in those 60 seeds afterwards, and replaces the expected failure on real processes.
+- **Tests.** `StalledAttemptTest.PausedGroupCostsTheOtherGroupsNoServer` had no removal in those 60 seeds afterwards. The former expected failure on real processes is a manual test.
   `StallDetectorTest.ReportsFromAGroupsPauseShowNoBrokenLinkOnceItResumes` has the second cause.
 - **Cost.** After a whole group returns, a broken link is found up to 0.6 s later.

@@ -39,6 +39,7 @@ Only a controller that waits for a transaction acts, so an idle follower costs n
 - **A failed version** stopped commits for 18 s in one of two runs. The client repeated its write every 80 ms, which closed the open requests before their replies came, and a second controller interrupted the first one's
   election. Attempts now wait for one fsync, and a new term restarts every controller's timeout.
 - **Found by reading.** A learner's controller hears of its promotion only once the member serves. It must count as a voter before that, or a failure in those 9 s would wait for etcd's own timeout.
+- **Found by a model that read the fix.** A controller deferred for ever to a lower one that also waited. With five, that one may reach no majority. It now waits five times as long.
 - **A new generation** is only asked for its first term. A second election could drop the founders' first proposals.
 - **Rejected on paper.** Slowing a member's clock with `SIGSTOP` and `SIGCONT` needs no change to ordinary failover, but adds its period to every hop.
 - **Upgrades.** A controller of 622ba7d2 starts no election, so members get the long timeout only when they start in cluster version 5.

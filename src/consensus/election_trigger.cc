@@ -11,6 +11,8 @@ constexpr Duration kMaxElectionTimeout = 10s;
 constexpr int kElectionTimeoutFactor = 5;
 // A leader whose controller and disk answer is more likely to be busy than to have failed.
 constexpr int kResponsiveLeaderFactor = 2;
+// Two controllers would split the vote, so the lower one goes first. It may reach no majority.
+constexpr int kDeferralFactor = 5;
 constexpr Duration kMinBackoffWindow = 2s;
 constexpr uint32_t kMaxDoublingCount = 4;
 constexpr uint64_t kFounderTerm = 1;  // See EncodeFounderWal.
@@ -29,11 +31,11 @@ std::optional<ElectionTrigger::Campaign> ElectionTrigger::Advance(const Input& i
   std::vector<Duration> sync_latencies;
   uint64_t term = std::max(input.own_term, kFounderTerm);
   bool has_serving_voter = false;
+  bool is_deferring = false;
   for (uint32_t index = 0; index < input.voters.size(); ++index) {
     const gate::Report* report = input.voters[index];
     if (!report) continue;
-    // Two controllers would split the vote.
-    if (index < input.controller_index && report->awaits_transaction()) return std::nullopt;
+    is_deferring |= index < input.controller_index && report->awaits_transaction();
     term = std::max(term, report->leader_term());
     has_serving_voter |= report->is_serving();
     if (!report->has_sync_latency()) continue;
@@ -56,9 +58,10 @@ std::optional<ElectionTrigger::Campaign> ElectionTrigger::Advance(const Input& i
                                   return input.voters[index]->leader_term() == term;
                                 }) > 0;
   if (ready_indices.empty()) return std::nullopt;
+  if (is_deferring) timeout *= kDeferralFactor;
   if (has_ready_leader) {
     timeout *= kResponsiveLeaderFactor;
-  } else if (input.is_leader_silent && recent_count_ == 0) {
+  } else if (input.is_leader_silent && recent_count_ == 0 && !is_deferring) {
     timeout = {};
   }
   // The second campaign is needed whenever the first candidate's log is behind.

@@ -87,9 +87,9 @@ TEST_F(ElectionTriggerTest, MinorityStartsNoElection) {
   EXPECT_EQ(WaitForCampaign(), -1);
 }
 
-TEST_F(ElectionTriggerTest, OnlyTheLowestWaitingControllerActs) {
+TEST_F(ElectionTriggerTest, LowerWaitingControllerGoesFirst) {
   reports_[0].set_awaits_transaction(true);
-  EXPECT_EQ(WaitForCampaign(), -1);
+  EXPECT_EQ(WaitForCampaign(), 5 * 320);
 }
 
 TEST_F(ElectionTriggerTest, NewGenerationIsAskedOnlyForItsFirstElection) {

@@ -1,6 +1,8 @@
 """Faults after which service, checkpoints or exports stop."""
 
+import os
 import signal
+import subprocess
 
 import pytest
 from harness.processes import wait_until
@@ -51,3 +53,23 @@ def test_restarted_controller_of_a_bare_majority_restores_service(
         poll_condition(lambda: is_scoring(gateway), 20),
         "a majority of the controllers has run for 20 s with intact disks, and no score is served",
     )
+
+
+@pytest.mark.manual
+def test_commits_go_on_when_every_fsync_takes_seconds(configure_cluster, resources):
+    """A batch needs about six fsyncs in a row."""
+    cluster = configure_cluster()
+    cluster.start()
+    gateway = cluster.get_gateway()
+    pids = cluster.list_pids(*cluster.list_names("controller"))
+    command = ["strace", "-fqq", "-o", os.devnull, "--trace=fsync,fdatasync"]
+    command += ["--inject=fsync,fdatasync:delay_enter=3s", *(f"--attach={pid}" for pid in pids)]
+    resources.callback(resources.enter_context(subprocess.Popen(command)).kill)
+    for sequence in range(4):
+        batch = make_batch(sequence)
+        check_promise(
+            poll_condition(
+                lambda b=batch: gateway.send_request("/v1/train", b).status_code == 200, 45
+            ),
+            "no batch was acknowledged for 45 s",
+        )

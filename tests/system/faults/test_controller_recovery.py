@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import statistics
 import subprocess
 import time
 from pathlib import Path
@@ -372,7 +373,7 @@ def test_failover_does_not_wait_for_the_election_timeout_of_etcd(create_scenario
             wait_for_commits(cluster, 2)
         if cluster.count_log_lines("starts an election") > election_count:
             failover_seconds.append(time.monotonic() - start_time)
-    assert min(failover_seconds) < timeout_seconds
+    assert statistics.median(failover_seconds) < timeout_seconds
 
 
 def test_end_of_a_cut_resets_the_connections_of_etcd(create_scenario):
