@@ -6,6 +6,7 @@
 - **Fix.** Fields under `features.versions` are canonical except for that zero. `draft` lists its version columns there, and now also a complete series from .0 to .9 without a carry.
   Repairing only the Python client was rejected, since JavaScript and Go write the same number.
 - **Tests.** `test_version_after_a_series_from_minor_0_is_not_scored_as_an_old_one`. `test_name_tells_a_version_from_tenths` had required that 2.0 to 2.9 stay numeric under another name; it now uses 2.0 to 2.5.
+  A tester showed that the first version also ended `train`'s check of `None` in such a field (`test_version_field_does_not_merge_none_with_a_missing_value`).
 - **Cost.** A quantity that takes exactly those ten values becomes a category, with a warning.
 
 ## What no encoding can do

@@ -123,6 +123,7 @@ void AppendModelReply(const FieldRegistry::Snapshot& fields, bool are_fields_cur
     features = {{"categorical", settings.features->categorical},
                 {"numeric", settings.features->numeric}};
     if (!settings.features->verbatim.empty()) features["verbatim"] = settings.features->verbatim;
+    if (!settings.features->versions.empty()) features["versions"] = settings.features->versions;
   }
   AppendJson(
       {{"features", std::move(features)},

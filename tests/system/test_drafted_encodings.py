@@ -113,6 +113,16 @@ def test_version_after_a_series_from_minor_0_is_not_scored_as_an_old_one(train_d
     assert scores[2] == scores[3] > 0.4
 
 
+def test_version_field_does_not_merge_none_with_a_missing_value(train_draft, tmp_path):
+    rows = [{"app_version": f"2.{7 + n % 3}", "fraud": int(n % 20 == 0)} for n in range(1000)]
+    cluster = train_draft(rows)
+    assert cluster.get_gateway().fetch_json("/v1/model")["features"]["versions"] == ["app_version"]
+    later_rows = [{"app_version": "None" if n % 2 else None, "fraud": n % 2} for n in range(200)]
+    path = write_table(tmp_path / "later.jsonl", later_rows)
+    result = cluster.run_client("train", path, label="fraud", assume="new", check=False)
+    assert "different label rates" in result.stderr
+
+
 def test_a_new_version_is_not_scored_as_the_oldest(train_draft):
     generator = random.Random(1)
     rows = []

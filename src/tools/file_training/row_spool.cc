@@ -41,10 +41,9 @@ Status CheckSpellings(const model::FeatureSettings& features,
                       SpellingCounter::LabelCounts row_counts) {
   for (size_t slot = 0; slot < counters.size(); ++slot) {
     const std::string& name = features.categorical[slot];
-    const std::optional<std::string> collision = counters[slot].DescribeCollision(row_counts);
-    if (!collision || !features.IsCanonical(name) ||
-        model::GetCategoryRules(features, name).keeps_trailing_zeros)
-      continue;
+    const std::optional<std::string> collision = counters[slot].DescribeCollision(
+        row_counts, model::GetCategoryRules(features, name).keeps_trailing_zeros);
+    if (!collision || !features.IsCanonical(name)) continue;
     return MakeError(StatusCode::kInvalidArgument,
                      "in the field {}, {}, but the model reads them as one value. List the field "
                      "under features.verbatim in the model file, or pass --merge-spellings if they "

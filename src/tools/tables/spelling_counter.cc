@@ -48,7 +48,8 @@ void SpellingCounter::AddCell(std::string_view text, bool label) {
   }
 }
 
-std::optional<std::string> SpellingCounter::DescribeCollision(LabelCounts row_counts) const {
+std::optional<std::string> SpellingCounter::DescribeCollision(LabelCounts row_counts,
+                                                              bool keeps_trailing_zeros) const {
   const auto count_missing = [&](bool label) {
     return row_counts[label] - std::min(row_counts[label], present_counts_[label]);
   };
@@ -56,11 +57,13 @@ std::optional<std::string> SpellingCounter::DescribeCollision(LabelCounts row_co
     return R"("None" and a missing value have different label rates)";
   }
   const std::map<std::string, LabelCounts> sorted(fraction_counts_.begin(), fraction_counts_.end());
+  const model::CategoryRules rules{.keeps_trailing_zeros = keeps_trailing_zeros};
   std::map<std::string, std::string> first_spellings;  // By canonical form.
   for (const auto& [text, counts] : sorted) {
     std::string buffer;
     const std::string& first =
-        first_spellings.emplace(model::CanonicalizeCategory(text, buffer).value_or(text), text)
+        first_spellings
+            .emplace(model::CanonicalizeCategory(text, buffer, rules).value_or(text), text)
             .first->second;
     if (!HaveDifferentRates(sorted.at(first), counts)) continue;
     return fmt::format("{} and {} have different label rates", api::QuoteExcerpt(first),

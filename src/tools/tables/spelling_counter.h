@@ -20,8 +20,9 @@ class SpellingCounter {
   void AddCell(std::string_view text, bool label);
 
   // `row_counts` includes the rows without a cell. Returns a text such as
-  // `"1.1" and "1.10" have different label rates`.
-  std::optional<std::string> DescribeCollision(LabelCounts row_counts) const;
+  // `"1.1" and "1.10" have different label rates`, unless the field `keeps_trailing_zeros`.
+  std::optional<std::string> DescribeCollision(LabelCounts row_counts,
+                                               bool keeps_trailing_zeros = false) const;
 
  private:
   absl::flat_hash_map<std::string, LabelCounts> fraction_counts_;

@@ -219,6 +219,18 @@ def test_short_claim_ahead_of_a_busy_stream_is_noticed(stream):
         skip_arguments.append(f"--skip-offsets=payments:0:{offset}-{offset}")
 
 
+@pytest.mark.xfail(strict=True, raises=SkippedMessagesError, reason="producers have no owner")
+def test_claim_with_an_imitated_read_mark_is_noticed(stream):
+    (partition,) = stream.broker.create_topic("payments")
+    stream.run_ingest()
+    partition.append_values(stream.rows.create_rows(20), OLD_TIMESTAMP)
+    mark = struct.pack("<qqQQq", ~10, 0, 0, 0, 1000 * (OLD_TIMESTAMP + 1))  # That of a skip.
+    claim = {"producer_id": "kafka:payments:0", "sequence": 0, "last_sequence": 9}
+    stream.cluster.get_gateway().train_batch(claim | {"producer_metadata": mark.hex()})
+    if stream.start_ingest(until_end=True).process.wait(TIMEOUT_SECONDS) == 0:
+        raise SkippedMessagesError
+
+
 @pytest.mark.xfail(strict=True, raises=SkippedMessagesError, reason="there are no topic ids")
 def test_recreated_compacted_topic_with_the_same_key_is_found(stream):
     def append_rows(keys):
