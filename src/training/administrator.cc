@@ -106,10 +106,18 @@ void Administrator::EndRollback() {
   if (state_) UpdatePauses();
 }
 
+bool Administrator::MayHoldSnapshot(NodeId server) const {
+  const wire::ServerStatus* status = parts_.replicas.FindStatus(server);
+  return !state_ || status == nullptr || !status->has_state() ||
+         std::ranges::any_of(state_->snapshots(), [&](const wire::Snapshot& snapshot) {
+           return snapshot.record().state() == status->state();
+         });
+}
+
 void Administrator::FillDesiredState(NodeId server, wire::DesiredState& desired_state) const {
   desired_state.set_keeps_rollback(has_inherited_rollback_);
   // A server that has restored the snapshot would copy the newest state back.
-  if (has_inherited_rollback_ && !desired_state.sync().is_in_view() &&
+  if (has_inherited_rollback_ && !desired_state.sync().is_in_view() && MayHoldSnapshot(server) &&
       parts_.replicas.is_every_partition_covered() && !parts_.recovery.is_active()) {
     desired_state.mutable_sync()->clear_sources();
   }

@@ -95,6 +95,8 @@ class Administrator {
   wire::AdminAction MakeAction(const wire::AdminRequest& request, const wire::Record& record) const;
   std::optional<wire::AdminReply> MakeReply(const wire::AdminRequest& request,
                                             const wire::Record& head) const;
+  // Whether the server's memory holds a snapshot, or is being overwritten.
+  bool MayHoldSnapshot(NodeId server) const;
   void FillRollbackExpiry(wire::Record& record) const;
   void EndRollback();
   void UpdatePauses();

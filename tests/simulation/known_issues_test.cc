@@ -102,6 +102,42 @@ TEST(IsolatedServerTest, ControllerRelaysTheCheckpointsOfAViewOfOne) {
   }
 }
 
+// A controller relays only new checkpoints.
+TEST(KnownIssueTest, LostCopyOfASnapshotIsNotReplacedFromAnIsolatedServer) {
+  RunSeed(7, {.partition_count = 1, .checkpoint_interval = 1s}, [](Simulation& run) {
+    AdminClient admin(run);
+    CreateSnapshot(run, admin);
+    const std::vector peers = {NodeId(1), NodeId(2)};
+    run.cluster.network().AddCut({NodeId(0)}, peers, CutKind::kReset, 1min);
+    run.cluster.network().AddCut(peers, {NodeId(0)}, CutKind::kReset, 1min);
+    for (const NodeId peer : peers) {
+      run.cluster.Kill(peer, Crash::kPower, 2s);
+      run.cluster.GetMachine(peer).disk.RestoreImage({});
+    }
+    run.scheduler.RunFor(20s);
+    EXPECT_EQ(admin.Call(MakeAdminRequest(wire::AdminRequest::READ_STATE))->snapshots(0).health(),
+              wire::SnapshotReport::UNDER_REPLICATED);
+  });
+}
+
+// A new coordinator starts no rollback until the servers have had 1.2 s to report.
+TEST(KnownIssueTest, TakeoverEverySecondPreventsARollback) {
+  RunSeed(1, {}, [](Simulation& run) {
+    AdminClient admin(run);
+    const wire::Record snapshot = CreateSnapshot(run, admin);
+    for (int count = 0; count < 20; ++count) {
+      const uint64_t epoch = run.cluster.decision().epoch();
+      run.cluster.Kill(run.cluster.GetCoordinator(), Crash::kProcess, 100ms);
+      if (count == 0) admin.Start(MakeRollback(snapshot.version()));
+      ASSERT_TRUE(
+          run.scheduler.RunUntil([&] { return run.cluster.decision().epoch() > epoch; }, 10s));
+      run.scheduler.RunFor(1s);
+    }
+    EXPECT_FALSE(admin.is_idle());
+    EXPECT_TRUE(run.scheduler.RunUntil([&] { return admin.is_idle(); }, 10s));
+  });
+}
+
 // Without a fault, AddHeavyTrainingLoad gets a few scores refused in some seeds.
 constexpr uint64_t kMaxRefusedScoreCount = 20;
 

@@ -124,6 +124,25 @@ TEST(LongFaultsTest, LogStopsGrowingWhileTheOtherDomainIsDown) {
   }
 }
 
+// That version has no idle runs. After 10 s, no version is recent enough to be a seen_version.
+TEST(LongFaultsTest, ExhaustedLogOfClusterVersion4StopsCommitsButNotAdminActions) {
+  const auto scenario = [](Simulation& run) {
+    AdminClient admin(run);
+    FillLogs(run);
+    const uint32_t controller = run.cluster.topology().GetController(0).value();
+    const uint64_t peak_bytes = MeasurePeakBytes(run, controller, 90s);
+    const uint64_t version = GetHead(run).version();
+    EXPECT_EQ(MeasurePeakBytes(run, controller, 20s), peak_bytes);
+    EXPECT_EQ(GetHead(run).version(), version);
+    EXPECT_GT(*GetDisk(run, controller).GetFreeBytes(), peak_bytes / 50);
+    admin.Commit(MakeAdminRequest(wire::AdminRequest::RESUME));
+    run.cluster.Start(NodeId(1));
+    ExpectLogTrimming(run);
+  };
+  RunScenario({.partition_count = 1, .replica_count = 2, .max_first_cluster_version = 4}, scenario,
+              1);
+}
+
 TEST(LongFaultsTest, LogStopsGrowingAtTheControllersMemoryLimit) {
   const ClusterOptions options{
       .partition_count = 1, .replica_count = 2, .max_log_memory_bytes = 3'000'000};

@@ -67,6 +67,7 @@ SimulatedCluster::SimulatedCluster(Scheduler& scheduler, const model::Network& m
       snapshot_interval_(options.snapshot_interval),
       snapshot_budget_bytes_(options.snapshot_budget_bytes),
       max_log_memory_bytes_(options.max_log_memory_bytes),
+      max_first_cluster_version_(options.max_first_cluster_version),
       repair_delay_(options.repair_delay),
       first_topology_(BuildTopology(model, options)),
       topology_(first_topology_),
@@ -125,7 +126,8 @@ void SimulatedCluster::Start(NodeId node) {
                                    .snapshots = {snapshot_interval_, snapshot_budget_bytes_},
                                    .accepted_omission_version = accepted_omission_version_,
                                    .repair_delay = repair_delay_,
-                                   .max_log_memory_bytes = max_log_memory_bytes_}));
+                                   .max_log_memory_bytes = max_log_memory_bytes_,
+                                   .max_first_cluster_version = max_first_cluster_version_}));
     case runtime::Role::kGateway:
       return process->Start(std::make_unique<roles::GatewayNode>(*process, model_.settings()));
   }

@@ -29,6 +29,7 @@ struct ClusterOptions {
   Duration snapshot_interval = 1h;
   uint64_t snapshot_budget_bytes = 0;
   uint64_t max_log_memory_bytes = UINT64_MAX;
+  uint32_t max_first_cluster_version = UINT32_MAX;
   Duration slice_duration = 100us;
   Duration max_disk_job_duration = 4ms;
   LinkConditions links;
@@ -139,6 +140,7 @@ class SimulatedCluster final : private ProcessHost {
   const Duration snapshot_interval_;
   const uint64_t snapshot_budget_bytes_;
   const uint64_t max_log_memory_bytes_;
+  const uint32_t max_first_cluster_version_;
   const Duration repair_delay_;
   const runtime::Topology first_topology_;
   runtime::Topology topology_;
