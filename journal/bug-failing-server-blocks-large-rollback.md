@@ -13,4 +13,5 @@ Found by a model testing the core.
   (`RollbackOutlastsOneQuickRestartOfTheOnlySpareServer`).
 - **Cost.** Fewer replicas score until the slow ones have caught up. If a group's only spare server restarts twice, the rollback is refused
   unless downtime is allowed.
-- **The only spare server** is still awaited, however slow, but [training goes on](bug-slow-spare-pauses-training.md).
+- **Open.** A slow server that is the only spare one is still awaited, because no peer's duration gives a deadline: over 44 s instead of 4 s with two replicas
+  (`KnownIssueRollbackWaitsForTheOnlySpareServer`).

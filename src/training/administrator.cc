@@ -59,7 +59,7 @@ bool Administrator::LoadState(const wire::Record& head) {
 void Administrator::UpdatePauses() {
   BatchQueue::Pauses pauses{
       .producer_ids = {state_->paused_producer_ids().begin(), state_->paused_producer_ids().end()}};
-  if (rollback_ ? rollback_->pauses_training() : has_inherited_rollback_) {
+  if (rollback_ || has_inherited_rollback_) {
     pauses.reason_for_all = "training is paused while a rollback is prepared";
   }
   if (state_->has_final_pause()) {
@@ -87,11 +87,9 @@ void Administrator::Supervise(const wire::Record& head) {
   if (HaveServersReported()) copies_.CheckNextState(*state_, head);
   if (!rollback_) return;
   AdminQueue::Entry* entry = requests_.FindEntry(rollback_->request());
-  const bool paused_training = rollback_->pauses_training();
   if (entry != nullptr && !requests_.IsAbandoned(*entry) &&
       rollback_->Supervise(requests_.IsAwaited(*entry))) {
     entry->pending_reason = rollback_->pending_reason();
-    if (rollback_->pauses_training() != paused_training) UpdatePauses();
     return;
   }
   // If the request remains, it starts again.

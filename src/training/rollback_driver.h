@@ -34,9 +34,6 @@ class RollbackDriver {
   const wire::AttemptId& id() const { return id_; }
   // Whether the attempt may run and commit.
   bool is_ready() const { return is_ready_; }
-  // While half of the servers restore the snapshot, which a slow one can prolong without limit, the
-  // others train. The other phases need a state that does not change.
-  bool pauses_training() const { return phase_ != Phase::kRestoringHalf; }
   const std::string& pending_reason() const { return pending_reason_; }
   // Unless it is OK, the rollback must be refused.
   const Status& error() const { return error_; }
