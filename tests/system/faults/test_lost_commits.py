@@ -435,6 +435,21 @@ def test_leftover_bare_majority_option_loses_no_commit(create_scenario, has_outa
         assert client.get_applied_sequences("ledger") == [range(2)]
 
 
+def wait_for_last_commit(cluster, name):
+    """A step may still commit after the phase is "blocked", and needs only the other controllers."""
+
+    def fetch_versions():
+        report = cluster.fetch_report()
+        return report["version"], next(n["version"] for n in report["nodes"] if n["name"] == name)
+
+    def has_last_commit():
+        version, _ = fetch_versions()
+        time.sleep(1)
+        return fetch_versions() == (version, version)
+
+    wait_until(has_last_commit, f"{name} has the last commit")
+
+
 def test_bare_majority_recovers_from_the_disk_of_a_new_learner(create_scenario):
     cluster, _ = start_and_copy_controllers(create_scenario)
     train_batches(cluster, 3)
@@ -443,6 +458,7 @@ def test_bare_majority_recovers_from_the_disk_of_a_new_learner(create_scenario):
     # Commits end first, so that controller-2 has all of them.
     cluster.kill_nodes(*cluster.list_names("server"))
     cluster.wait_for_phase("blocked")
+    wait_for_last_commit(cluster, "controller-2")
     cluster.kill_nodes("controller-2")
     [old_member] = cluster.get_data_directory("controller-2").glob("etcd/member-[ab]")
     cluster.launch_node("controller-2")
