@@ -436,7 +436,7 @@ def test_leftover_bare_majority_option_loses_no_commit(create_scenario, has_outa
 
 
 def wait_for_last_commit(cluster, name):
-    """A step may still commit after the phase is "blocked", and needs only the other controllers."""
+    """A step may commit after the phase is "blocked", and needs only the other controllers."""
 
     def fetch_versions():
         report = cluster.fetch_report()
