@@ -13,6 +13,8 @@ And the keys outlived a statement that corrected them, so later files skipped ro
 Keys that depended on the statement's version failed: a rerun with the same statement cancelled them (`RepeatedStatementKeepsItsRows`). After a correction, each overlapping file needs that statement again.
 `NewSendsALateEventButNoRowOfAnEarlierStatement` and `CorrectionCancelsTheRowsOfAnEarlierStatement` show both.
 
+A correction without an id column stored no such key, so a later file still skipped 250 unlearned rows. It is now refused if it sends a row up to the earlier time (`CorrectionWithoutIdsIsRefused`).
+
 **Cost.** Those keys count toward the remembered ids. A file that begins within such an interval, or part files that share one, are still refused for it.
 
 **Tests.** `test_one_learned_until_statement_covers_the_next_window`, `StatementCoversItsOwnRowsInLaterFilesUntilARollback`, `StatementBesideFewNewRowsCoversWholeIntervals`. `FileBesideAStreamNeedsAStatementThatLastsUntilItsNextBatch` expected the refusal of a stated row; it now expects that of a late event with the same time.

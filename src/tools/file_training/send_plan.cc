@@ -310,10 +310,29 @@ class Planner {
     if (options_.statements.learned_until && !spool_.keys().empty()) {
       plan_.stated_rows = std::move(stated_rows);
     }
-    // The cluster keeps only the latest time, so it cannot show these corrections.
-    if (options_.statements.DeclaresLearnedRows() && !spool_.keys().empty() &&
-        options_.statements.learned_until < options_.statement_time) {
+    return RevokeCorrectedStatement();
+  }
+
+  // The cluster keeps only the latest time, so only a key can show a correction.
+  Status RevokeCorrectedStatement() {
+    const Statements& statements = options_.statements;
+    if (!statements.DeclaresLearnedRows() || statements.learned_until >= options_.statement_time) {
+      return OkStatus();
+    }
+    if (!spool_.keys().empty()) {
       plan_.revoked_statement_time = options_.statement_time;
+      return OkStatus();
+    }
+    if (!options_.has_learned_ids) return OkStatus();
+    for (uint64_t row = 0; row < spool_.times().size(); ++row) {
+      if (!new_rows_[row] || spool_.times()[row].first > *options_.statement_time) continue;
+      return MakeError(
+          StatusCode::kAlreadyExists,
+          "--assume calls {} new, which corrects an earlier learned-until. Without an "
+          "id column the cluster cannot record that, and later files would skip other "
+          "new rows. Pass the id column; or send only the new rows, with --assume new, "
+          "if the earlier statement holds for all other files",
+          spool_.FormatLines({row}));
     }
     return OkStatus();
   }

@@ -58,6 +58,20 @@ TEST_F(SourceProofTest, NewSendsALateEventButNoRowOfAnEarlierStatement) {
   ExpectOnlyLearned(events);
 }
 
+TEST_F(SourceProofTest, CorrectionWithoutIdsIsRefused) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 30)), OkStatus());
+  const std::string false_statement = fmt::format("learned-until={}", events[49].time);
+  ASSERT_EQ(Train("b.csv", Slice(events, 20, 60),
+                  {.id_column = "id", .time_column = "time", .statements = {false_statement}}),
+            OkStatus());
+  for (const std::string& statement :
+       {fmt::format("learned-until={}", events[29].time), std::string("learned-rows=5")}) {
+    EXPECT_THAT(
+        Train("c.csv", Slice(events, 25, 40), {.omits_id_column = true, .statements = {statement}}),
+        api::IsError(kAlreadyExists, "corrects an earlier learned-until"));
+  }
+}
+
 TEST_F(SourceProofTest, CorrectionCancelsTheRowsOfAnEarlierStatement) {
   ASSERT_EQ(Train("a.csv", Slice(events, 0, 30)), OkStatus());
   const std::string false_statement = fmt::format("learned-until={}", events[49].time);
