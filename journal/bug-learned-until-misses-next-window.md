@@ -13,7 +13,7 @@ And the keys outlived a statement that corrected them, so later files skipped ro
 Keys that depended on the statement's version failed: a rerun with the same statement cancelled them (`RepeatedStatementKeepsItsRows`). After a correction, each overlapping file needs that statement again.
 `NewSendsALateEventButNoRowOfAnEarlierStatement` and `CorrectionCancelsTheRowsOfAnEarlierStatement` show both.
 
-A correction without an id column stored no such key, so a later file still skipped 250 unlearned rows. It is now refused if it sends a row up to the earlier time (`CorrectionWithoutIdsIsRefused`).
+A correction without an id column stored no such key, so a later file still skipped 250 unlearned rows. It is now refused if it sends a row up to the earlier time, or one without a time (`CorrectionWithoutIdsIsRefused`).
 
 **Cost.** Those keys count toward the remembered ids. A file that begins within such an interval, or part files that share one, are still refused for it.
 

@@ -154,7 +154,8 @@ void BootstrapProtocol::SetElectionFields(bool awaits_transaction,
 
 void BootstrapProtocol::BeginHandover(TimePoint now) {
   NEUROCUT_CHECK(!own_handover_);
-  own_handover_.emplace().start_time = now;
+  own_handover_ = OwnHandover();
+  own_handover_->start_time = now;
   // Only the disk of a member that has run until now is known to be current.
   if (options_.controller_count != kHandoverControllerCount || is_host_busy_ ||
       !IsCurrentVoter(&report_)) {

@@ -324,11 +324,13 @@ class Planner {
       return OkStatus();
     }
     if (!options_.has_learned_ids) return OkStatus();
-    for (uint64_t row = 0; row < spool_.times().size(); ++row) {
-      if (!new_rows_[row] || spool_.times()[row].first > *options_.statement_time) continue;
+    for (uint64_t row = 0; row < spool_.row_count(); ++row) {
+      const bool is_later =
+          !spool_.times().empty() && spool_.times()[row].first > *options_.statement_time;
+      if (!new_rows_[row] || is_later) continue;
       return MakeError(
           StatusCode::kAlreadyExists,
-          "--assume calls {} new, which corrects an earlier learned-until. Without an "
+          "--assume calls {} new, which may correct an earlier learned-until. Without an "
           "id column the cluster cannot record that, and later files would skip other "
           "new rows. Pass the id column; or send only the new rows, with --assume new, "
           "if the earlier statement holds for all other files",

@@ -68,8 +68,12 @@ TEST_F(SourceProofTest, CorrectionWithoutIdsIsRefused) {
        {fmt::format("learned-until={}", events[29].time), std::string("learned-rows=5")}) {
     EXPECT_THAT(
         Train("c.csv", Slice(events, 25, 40), {.omits_id_column = true, .statements = {statement}}),
-        api::IsError(kAlreadyExists, "corrects an earlier learned-until"));
+        api::IsError(kAlreadyExists, "may correct an earlier learned-until"));
   }
+  EXPECT_THAT(
+      Train("c.csv", Slice(events, 25, 40),
+            {.omits_id_column = true, .omits_time_column = true, .statements = {"learned-rows=5"}}),
+      api::IsError(kAlreadyExists, "may correct an earlier learned-until"));
 }
 
 TEST_F(SourceProofTest, CorrectionCancelsTheRowsOfAnEarlierStatement) {
