@@ -89,6 +89,10 @@ def test_collapsed_model_recovers_with_the_right_inputs_per_row(start_cluster, t
     # A few of the 1,000 values exceed the limit by themselves, which rejects their whole batch.
     assert train_partial_rows(cluster.get_gateway(), "outage", batch_count=1)[0].status_code == 413
     assert cluster.get_gateway().get_model_state() == collapsed_state
+    # All of these rows are positive, so the derived limits refuse them until they are lifted.
+    [refusal] = train_partial_rows(cluster.get_gateway(), "outage", batch_count=1, value_count=20)
+    assert refusal.status_code == 409
+    cluster.run_client("guards", "set", max_positive_run=0, feed_burst_rows=0)
     train_partial_rows(cluster.get_gateway(), "outage", value_count=20)
     assert send_complete_rows(cluster.get_gateway()) == [200, 200]
     cluster.stop()
