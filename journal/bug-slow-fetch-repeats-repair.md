@@ -9,3 +9,6 @@ Found by a model testing node changes.
 - **The same mistake elsewhere.** The fetcher repeated a request after a fixed second, so below 8 Mbit/s each repetition queued another megabyte. The timeout is now twice the last chunk's duration, from 1 to 60 s. This was found by reading.
 - **Test.** `test_repair_waits_for_a_server_that_fetches_files` hides the source's file instead of limiting the bandwidth, so load cannot hide the bug, and CI runs it.
 - **Cost.** A server whose group cannot deliver the files delays further moves into that group, which could not get them either. Controllers of 622ba7d2 ignore the notice.
+
+**An open regression.** A model testing this fix found that the notice is also sent while no chunk arrives. So a server that cannot reach its source never counts as lost, and its group gets no other (`test_stalled_fetch_does_not_block_the_repair`).
+The notice should need a recent chunk. The fix stays meanwhile, since the old bug moved one healthy server after another without any further fault.

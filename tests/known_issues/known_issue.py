@@ -5,9 +5,12 @@ of the set-up, fails the test. CPU load may make a bug likelier to show, but mus
 """
 
 import os
+import re
+import subprocess
 import time
 
 import pytest
+from harness.processes import build_command
 from harness.workload import PROBE_ROWS
 
 
@@ -38,3 +41,17 @@ def poll_condition(condition, timeout_seconds):
 
 def is_scoring(gateway):
     return gateway.send_request("/v1/score", {"transactions": PROBE_ROWS[:1]}).status_code == 200
+
+
+def create_snapshot(cluster):
+    """Returns the snapshot's version."""
+    return int(re.search(r"version (\d+)", cluster.run_client("snapshot", "create").stdout)[1])
+
+
+def start_client(resources, cluster, *arguments, **options):
+    """Like run_client, in the background. `resources` kills the process."""
+    urls = [f"--url={url}" for url in cluster.list_urls()]
+    command = build_command(*arguments, *urls, **options | cluster.get_client_options())
+    process = resources.enter_context(subprocess.Popen(command, stdin=subprocess.DEVNULL))
+    resources.callback(process.kill)
+    return process
