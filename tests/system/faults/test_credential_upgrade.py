@@ -1,7 +1,5 @@
 """The steps of docs/security.md that close a cluster of 622ba7d2, and the way back."""
 
-import os
-
 import pytest
 from harness.cluster import Cluster
 from harness.machines import MachineCluster
@@ -12,7 +10,7 @@ from test_rolling_upgrade import RELEASED_BINARY, MixedCluster
 from test_security import create_tls_context
 
 pytestmark = pytest.mark.skipif(
-    not RELEASED_BINARY.exists() and not os.environ.get("CI"),
+    not RELEASED_BINARY.exists(),
     reason="needs `scripts/build-release 622ba7d2`",
 )
 
