@@ -23,6 +23,16 @@ bool StartsWithPattern(std::string_view text, std::string_view pattern) {
   });
 }
 
+// Accepts the spellings of ParseUtcOffset, and those that programs write by hand.
+std::optional<std::chrono::minutes> ParseOffsetSuffix(std::string_view suffix) {
+  std::string text(suffix.substr(suffix.find_first_not_of(' ')));
+  // URL decoding turns a plus sign into a space.
+  if (StartsWithPattern(text, "00:00") || StartsWithPattern(text, "0000")) text.insert(0, "+");
+  if (text.size() == 2 || text.find(':') == 2) text.insert(1, "0");
+  if (text.size() == std::size("+00:00:00") - 1 && text.ends_with(":00")) text.resize(6);
+  return ParseUtcOffset(text);
+}
+
 std::optional<WrittenTime> ParseIsoTime(std::string_view text) {
   constexpr std::string_view kDatePattern = "0000-00-00";
   constexpr std::string_view kTimePattern = "0000-00-00T00:00";
@@ -49,9 +59,15 @@ std::optional<WrittenTime> ParseIsoTime(std::string_view text) {
   const uint32_t minute = read_digits(14, 2);
   if (hour > 23 || minute > 59) return std::nullopt;
   time.clock_time += std::chrono::minutes(60 * hour + minute);
-  const size_t sign_offset = std::min(text.find_first_of("+-", kTimePattern.size()), text.size());
   time.is_utc = has_utc_suffix || text.ends_with('Z');
-  if (!time.is_utc) time.offset = ParseUtcOffset(text.substr(sign_offset));
+  text = text.substr(0, text.find_last_not_of(" Z") + 1);
+  const size_t suffix_offset = text.find_first_of("+- Z", kTimePattern.size());
+  if (suffix_offset == std::string_view::npos) return time;
+  const std::optional<std::chrono::minutes> offset = ParseOffsetSuffix(text.substr(suffix_offset));
+  if (!offset) return std::nullopt;
+  // Some programs append a Z to a time that has an offset.
+  if (offset->count() != 0) time.is_utc = false;
+  if (!time.is_utc) time.offset = offset;
   return time;
 }
 
