@@ -18,7 +18,7 @@ constexpr Duration kMetadataInterval = 200ms;
 constexpr Duration kExpiryInterval = 1h;
 constexpr int64_t kTimeSampleSize = 100;
 constexpr int64_t kSecondsPerDay = 86'400;
-constexpr int kTableFormatVersion = 8;
+constexpr int kTableFormatVersion = 9;
 
 StatusOr<fs::path> ChooseParentDirectory(const IngestOptions& options) {
   if (!options.label_directory.empty()) return fs::path(options.label_directory);

@@ -49,7 +49,9 @@ size_t MeasureQuotedText(std::string_view text) {
 
 StatusOr<std::optional<Hash128>> HashId(std::string_view text) {
   std::string buffer;
-  ASSIGN_OR_RETURN(const std::string_view id, model::CanonicalizeCategory(text, buffer));
+  // 1001.1 and 1001.10 can be two installments of an order.
+  ASSIGN_OR_RETURN(const std::string_view id,
+                   model::CanonicalizeCategory(text, buffer, {.keeps_trailing_zeros = true}));
   return id.empty() ? std::nullopt : std::optional(HashBytes128(id));
 }
 

@@ -84,6 +84,8 @@ TEST(MessageParserTest, IdMayBeAFieldButMustBeUnambiguous) {
   };
   EXPECT_EQ(parser.ParseTransaction(R"({"time":1700000000,"customer":"7"})", 0, kNow)->id,
             parse_label("7.0")->id);
+  EXPECT_NE(parse_label(R"("1001.1")")->id, parse_label(R"("1001.10")")->id);
+  EXPECT_EQ(parse_label("1001.10")->id, parse_label(R"("1001.10")")->id);
   for (const char* id : {"null", R"("")", "[7]", "4.53202E+15", R"(7,"customer":8)"}) {
     EXPECT_FALSE(parse_label(id).ok()) << id;
   }
