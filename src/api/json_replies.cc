@@ -11,6 +11,7 @@
 #include "api/http/error_codes.h"
 #include "api/http/json_text.h"
 #include "model/arithmetic.h"
+#include "model/feature_settings.h"
 
 namespace neurocut::api {
 namespace {
@@ -123,7 +124,11 @@ void AppendModelReply(const FieldRegistry::Snapshot& fields, bool are_fields_cur
     features = {{"categorical", settings.features->categorical},
                 {"numeric", settings.features->numeric}};
     if (!settings.features->verbatim.empty()) features["verbatim"] = settings.features->verbatim;
-    if (!settings.features->versions.empty()) features["versions"] = settings.features->versions;
+    for (const std::string& name : settings.features->categorical) {
+      if (model::GetCategoryRules(*settings.features, name).keeps_trailing_zeros) {
+        features["versions"].push_back(name);
+      }
+    }
   }
   AppendJson(
       {{"features", std::move(features)},

@@ -128,6 +128,26 @@ def test_text_of_a_missing_object_is_refused_in_a_verbatim_tensor(start_table_cl
         assert logits == round_to_float32(expected), protocol
 
 
+@pytest.mark.parametrize("name", ["shop", "app_version"])
+def test_float_with_a_fraction_is_refused_as_a_version(start_table_cluster, name):
+    cluster = start_table_cluster(MODEL.replace("[features]", '[features]\nversions = ["shop"]'))
+    cluster.run_client("fields", "add", "app_version", categorical=True)
+    gateway = cluster.get_gateway()
+    expected = gateway.score_rows([{name: "2.0"}])["logits"]
+    with Client(cluster.list_urls()) as client:
+        for datatype, dtype in ("FP32", "float32"), ("FP64", "float64"):
+            with pytest.raises(NeurocutError, match=r"both versions 2\.1 and 2\.10"):
+                client.score_rows(pd.DataFrame({name: [2.0, None, 2.10]}, dtype=dtype))
+            whole_versions = pd.DataFrame({name: [2.0, None]}, dtype=dtype)
+            assert client.score_rows(whole_versions).logits[0] == expected[0]
+            for value, status_code in (2.10, 400), (2.0, 200):
+                tensor = {"name": name, "datatype": datatype, "shape": [1], "data": [value]}
+                response = gateway.send_until_decided(
+                    "/v2/models/fraud/infer", {"inputs": [tensor]}
+                )
+                assert response.status_code == status_code, response.text
+
+
 def test_training_from_a_file_equals_training_from_its_frame(start_table_cluster, tmp_path):
     _, frame = generate_table(0)
     labels = [index % 3 == 0 for index in range(ROW_COUNT)]

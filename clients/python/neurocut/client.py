@@ -330,12 +330,19 @@ class Client:
     def iterate_rows(self, rows: Rows) -> Iterator[Row]:
         """Returns a copy of each row. A frame's columns are converted for the model's fields."""
         return iterate_rows(
-            rows, self.has_similar_field, self.is_verbatim_field, self._is_noncanonical_category
+            rows,
+            self.has_similar_field,
+            self.is_verbatim_field,
+            self._is_noncanonical_category,
+            self._is_version_field,
         )
 
     def _list_field_names(self, name: str | None = None) -> list[str]:
         features = self._get_cached_model(name)["features"]
         return [*features["categorical"], *features["numeric"]] if features else []
+
+    def _is_version_field(self, name: str) -> bool:
+        return name in (self._get_cached_model(name)["features"] or {}).get("versions", ())
 
     def _is_noncanonical_category(self, name: str) -> bool:
         features = self._get_cached_model(name)["features"] or {}

@@ -99,9 +99,22 @@ def check_noncanonical_column(name: str, values: list[Any]) -> None:
             )
 
 
+def check_version_column(name: str, values: list[Any]) -> None:
+    for value in values:
+        if is_float(value) and math.isfinite(value) and not is_integral_float(value):
+            raise NeurocutError(
+                "invalid_argument",
+                f'field "{name}": pandas reads both versions {value!s} and {value!s}0 as the '
+                f'float {value!s}; read the column as text, as with dtype={{"{name}": "string"}}',
+            )
+
+
+def is_float(value: Any) -> bool:
+    return isinstance(value, float) or type(value).__name__ in NARROW_FLOAT_INTEGER_LIMITS
+
+
 def is_integral_float(value: Any) -> bool:
-    is_float = isinstance(value, float) or type(value).__name__ in NARROW_FLOAT_INTEGER_LIMITS
-    return is_float and float(value).is_integer()
+    return is_float(value) and float(value).is_integer()
 
 
 def convert_frame(
@@ -109,6 +122,7 @@ def convert_frame(
     has_field: Callable[[str], bool],
     is_verbatim: Callable[[str], bool],
     is_noncanonical: Callable[[str], bool],
+    is_version: Callable[[str], bool],
 ) -> list[Row]:
     columns = {name: list_column_values(column) for name, column in frame.items()}
     if len(columns) != len(frame.columns):
@@ -124,6 +138,8 @@ def convert_frame(
         columns[name] = format_verbatim_column(name, columns[name])
     for name in filter(is_noncanonical, columns):
         check_noncanonical_column(name, columns[name])
+    for name in filter(is_version, columns):
+        check_version_column(name, columns[name])
     return [dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)]
 
 
@@ -139,12 +155,13 @@ def iterate_rows(
     has_field: Callable[[str], bool] = lambda _name: False,
     is_verbatim: Callable[[str], bool] = lambda _name: False,
     is_noncanonical: Callable[[str], bool] = lambda _name: False,
+    is_version: Callable[[str], bool] = lambda _name: False,
 ) -> Iterator[Row]:
     """A level of a frame's index counts as a column if `has_field` holds for its name."""
     if isinstance(rows, Mapping | SparseRow):
         return iter([rows])
     if isinstance(rows, DataFrame):
-        return iter(convert_frame(rows, has_field, is_verbatim, is_noncanonical))
+        return iter(convert_frame(rows, has_field, is_verbatim, is_noncanonical, is_version))
     return map(copy_row, rows)
 
 

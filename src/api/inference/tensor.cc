@@ -83,18 +83,27 @@ class ElementReader {
     const std::string_view text = ReadText();
     if (field.is_verbatim) RETURN_IF_ERROR(CheckVerbatimText(text));
     if (tensor_.datatype.kind != kFloat || text.empty()) return text;
-    if (tensor_.datatype.element_bytes == sizeof(float)) return FormatFloatCategory<float>(text);
+    if (tensor_.datatype.element_bytes == sizeof(float)) {
+      return FormatFloatCategory<float>(text, field.category_rules);
+    }
     // A float64 determines the hour in every unit.
     return field.is_timestamp ? model::ExpandExactTime(text, time_buffer_)
-                              : FormatFloatCategory<double>(text);
+                              : FormatFloatCategory<double>(text, field.category_rules);
   }
 
  private:
   template <typename Float>
-  StatusOr<std::string_view> FormatFloatCategory(std::string_view text) {
+  StatusOr<std::string_view> FormatFloatCategory(std::string_view text,
+                                                 model::CategoryRules rules) {
     Float value = 0;  // `text` is a number of this datatype, so only an underflow can fail.
     std::from_chars(text.begin(), text.end(), value);
     RETURN_IF_ERROR(model::CheckCategoryPrecision(value, std::numeric_limits<Float>::digits));
+    if (rules.keeps_trailing_zeros && value != std::trunc(value)) {
+      return MakeError(kInvalid,
+                       "the float {0} may be the version \"{0}\" or \"{0}0\"; keep versions as "
+                       "strings from their source on, and send them as BYTES",
+                       value);
+    }
     return value == 0 ? "0" : FormatNumber(value);
   }
 
