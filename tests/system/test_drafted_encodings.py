@@ -113,6 +113,33 @@ def test_version_after_a_series_from_minor_0_is_not_scored_as_an_old_one(train_d
     assert scores[2] == scores[3] > 0.4
 
 
+TENTHS = [f"2.{minor}" for minor in range(1, 10)]
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "key"),
+    [
+        ("app_version", ["2", *TENTHS], "versions"),
+        ("osVer", [f"{major}.{minor}" for major in range(1, 5) for minor in range(10)], "versions"),
+        ("VERSION", [f"0.{minor}" for minor in range(1, 10)], "versions"),
+        ("version_number", ["2.1", "2.5", "2.12", "120.0"], "versions"),
+        ("app_version", ["unknown", *TENTHS], "versions"),
+        ("app_version", ["unknown", *TENTHS * 20], "versions"),
+        ("version_of_app", ["unknown", *TENTHS], "versions"),
+        ("version_risk", [f"{index / 100:.2f}" for index in range(100)], "numeric"),
+        ("days_since_version", [f"{index / 7:.2f}" for index in range(1500)], "numeric"),
+        ("driver", ["2", *TENTHS], "numeric"),
+    ],
+)
+def test_name_decides_for_versions_of_any_form(tmp_path, name, values, key):
+    generator = random.Random(1)
+    lines = [f"{generator.choice(values)},{int(generator.random() < 0.1)}" for _ in range(10_000)]
+    path = tmp_path / "history.csv"
+    path.write_text("\n".join([f"{name},fraud", *lines, ""]))
+    features = tomllib.loads(run_neurocut("draft", path, label="fraud").stdout)["features"]
+    assert features[key] == [name]
+
+
 def test_version_field_does_not_merge_none_with_a_missing_value(train_draft, tmp_path):
     rows = [{"app_version": f"2.{7 + n % 3}", "fraud": int(n % 20 == 0)} for n in range(1000)]
     cluster = train_draft(rows)

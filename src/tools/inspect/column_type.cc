@@ -6,10 +6,13 @@
 #include <cmath>
 #include <regex>
 
+#include "model/feature_settings.h"
+
 namespace neurocut::tools {
 namespace {
 
 constexpr uint64_t kMaxCodeDistinctCount = 32;
+constexpr uint64_t kMaxNamedVersionCount = 1000;
 constexpr double kMinRepeatedRowsPerValue = 1.25;
 // A smaller share of text cells is damage to a numeric column, and does not make it categorical.
 constexpr double kMaxStrayTextShare = 0.01;
@@ -42,6 +45,13 @@ bool HasRepeatsInSample(const ColumnProfile& column) {
 
 bool HasFrequentValues(const ColumnProfile& column) {
   return column.exact.present_count >= 4 * column.exact.distinct_count;
+}
+
+// In a name such as version_age or ver_score, the later word may make it a quantity.
+bool EndsWithVersionWord(const std::string& name) {
+  static const std::regex kSuffix("ver(sion)?[^a-z]*(number|num|no|name|code|id|string)?[^a-z]*$",
+                                  std::regex::icase);
+  return model::IsVersionName(name) && std::regex_search(name, kSuffix);
 }
 
 bool IsContinuous(const ColumnProfile& column) {
@@ -96,6 +106,12 @@ bool IsSmallCodeSet(const ColumnProfile& column) {
 }
 
 bool IsVersionColumn(const ColumnProfile& column) {
+  const uint64_t max_count =
+      HasFrequentValues(column) ? kMaxNamedVersionCount : kMaxCodeDistinctCount;
+  if (column.has_fraction && !column.has_only_integers && column.min_number >= 0 &&
+      column.exact.distinct_count <= max_count && EndsWithVersionWord(column.name)) {
+    return true;
+  }
   return column.text_count == 0 && HasFrequentValues(column) &&
          column.versions.HasVersionNumbers(column.name);
 }

@@ -82,7 +82,10 @@ std::string FindReasonToOmit(const ColumnProfile& column, uint64_t row_count) {
 // Returns an empty text if a categorical field can use the canonical form.
 std::string FindReasonForVerbatim(const ColumnProfile& column) {
   // Without markers of absence, such a column can only collide in 2.1 and 2.10.
-  if (IsVersionColumn(column) && (!column.spelling_collision || column.markers.empty())) return "";
+  if (IsVersionColumn(column) && !column.has_dotted_code &&
+      (!column.spelling_collision || column.markers.empty())) {
+    return "";
+  }
   if (column.spelling_collision) return *column.spelling_collision;
   return column.has_fraction && column.has_dotted_code
              ? "some values with a dot are codes and not numbers"
@@ -119,7 +122,8 @@ void DeclareSpellings(const DraftedField& field, model::FeatureSettings& feature
     warnings.push_back(
         fmt::format("in {}, {}, so it is verbatim; clients must spell its values as the file does",
                     model::QuoteTomlString(column.name), FindReasonForVerbatim(column)));
-  } else if (IsVersionColumn(column)) {
+  } else if (IsVersionColumn(column) ||
+             (column.has_fraction && model::IsVersionName(column.name))) {
     features.versions.push_back(column.name);
     warnings.push_back(fmt::format(
         "in {}, the values look like version numbers, so 2.10 differs from 2.1; if they are "
@@ -161,7 +165,7 @@ StatusOr<ModelDraft> DraftModel(const TableProfile& profile) {
     const FieldKind kind = ChooseFieldKind(column);
     std::string& lines = lines_by_kind[kind];
     const std::string name = model::QuoteTomlString(column.name);
-    if (column.text_count > 0 && HasMostlyNumbers(column)) {
+    if (column.text_count > 0 && HasMostlyNumbers(column) && !IsVersionColumn(column)) {
       draft.warnings.push_back(fmt::format(
           "{} looks numeric, but {} cells are not plain numbers, the first on line {}; {}", name,
           column.text_count, column.first_text_line_number,
