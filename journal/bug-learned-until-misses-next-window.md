@@ -15,6 +15,9 @@ Keys that depended on the statement's version failed: a rerun with the same stat
 
 A correction without an id column stored no such key, so a later file still skipped 250 unlearned rows. It is now refused if it sends a row up to the earlier time, or one without a time (`CorrectionWithoutIdsIsRefused`).
 
+An interrupted run lost the keys that it had not sent, because its first batch marks all stated rows as handled, and the next file was refused. A run with the same statement now sends the keys that the cluster lacks
+(`ResumedStatementCoversAllItsRows`). That costs it two queries for each such row. A run without the statement sends none, since the source's record does not say which statement skipped a row.
+
 **Cost.** Those keys count toward the remembered ids. A file that begins within such an interval, or part files that share one, are still refused for it.
 
 **Tests.** `test_one_learned_until_statement_covers_the_next_window`, `StatementCoversItsOwnRowsInLaterFilesUntilARollback`, `StatementBesideFewNewRowsCoversWholeIntervals`. `FileBesideAStreamNeedsAStatementThatLastsUntilItsNextBatch` expected the refusal of a stated row; it now expects that of a late event with the same time.

@@ -268,6 +268,18 @@ def test_train_ignores_an_added_field_with_the_name_of_its_label(start_cluster, 
     assert scores[0] == pytest.approx(scores[1], abs=0.05)
 
 
+def test_label_with_the_name_of_an_added_field_may_be_renamed(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1)
+    for name in "fraud", "device":
+        cluster.run_client("fields", "add", name, categorical=True)
+    for label, row_count in ("fraud", 20), ("is_fraud", 30):
+        lines = [f"{index},c1,5,d{index},{index % 2}\n" for index in range(row_count)]
+        path = tmp_path / f"{label}.csv"
+        path.write_text(f"id,customer,amount,device,{label}\n" + "".join(lines))
+        cluster.run_client("train", path, label=label, id_column="id")
+    assert cluster.get_gateway().get_model_state()[1] == 30
+
+
 def test_added_category_accepts_a_version_number(start_cluster, tmp_path):
     cluster = start_cluster(servers=1)
     cluster.run_client("fields", "add", "app_version", categorical=True)

@@ -81,7 +81,7 @@ StatusOr<std::string> NormalizeId(std::string_view id, std::string& buffer) {
 
 }  // namespace
 
-RowKeyHasher::RowKeyHasher(const TableOptions& options)
+RowKeyHasher::RowKeyHasher(const TableOptions& options, std::span<const std::string> added_names)
     : categorical_count_(options.features.categorical.size()),
       first_timestamp_slot_(categorical_count_ - options.features.timestamp_count),
       has_array_values_(options.has_array_values) {
@@ -90,16 +90,15 @@ RowKeyHasher::RowKeyHasher(const TableOptions& options)
                                   ? std::nullopt
                                   : std::optional(model::GetCategoryRules(options.features, name)));
   }
-  const std::vector<std::string>& added = options.features.added;
-  added_slots_.resize(added.size());
+  added_slots_.resize(added_names.size());
   size_t slot = 0;
   for (const auto* names : {&options.features.categorical, &options.features.numeric}) {
     for (const std::string& name : *names) {
-      const auto found = std::ranges::find(added, name);
-      if (found == added.end()) {
+      const auto found = std::ranges::find(added_names, name);
+      if (found == added_names.end()) {
         original_slots_.push_back(slot++);
       } else {
-        added_slots_[found - added.begin()] = slot++;
+        added_slots_[found - added_names.begin()] = slot++;
       }
     }
   }
@@ -160,7 +159,8 @@ StatusOr<RowIdentity> RowKeyHasher::HashRow(std::string_view id, const TableRow&
   identity.value_hashes.push_back(HashReadings());
   absl::InlinedVector<size_t, kMaxBackfilledFieldCount> indices;
   for (size_t index = 0; index < added_slots_.size(); ++index) {
-    if (HasValue(added_slots_[index], row.values[added_slots_[index]])) indices.push_back(index);
+    const std::optional<size_t> slot = added_slots_[index];
+    if (slot && HasValue(*slot, row.values[*slot])) indices.push_back(index);
   }
   AppendSubsetHashes(row, indices, /*allows_gaps=*/indices.size() <= kMaxBackfilledFieldCount,
                      identity);
@@ -180,7 +180,7 @@ void RowKeyHasher::AppendSubsetHashes(const TableRow& row, std::span<const size_
     readings_[reading].resize(sizes[reading]);
     AppendVarint(readings_[reading], index);
   }
-  AppendField(added_slots_[index], row.values[added_slots_[index]]);
+  AppendField(*added_slots_[index], row.values[*added_slots_[index]]);
   identity.value_hashes.push_back(HashReadings());
   AppendSubsetHashes(row, newer_indices, allows_gaps, identity);
 }

@@ -36,8 +36,9 @@ struct RowIdentity {
 // Gives a row a common key in CSV and in JSON Lines. Not thread-safe.
 class RowKeyHasher {
  public:
-  // `options` are those of the rows' reader.
-  explicit RowKeyHasher(const TableOptions& options);
+  // `options` are those of the rows' reader. `added_names` are all added fields of the model, also
+  // one that the reader ignores, because a row's hash has the index of each.
+  RowKeyHasher(const TableOptions& options, std::span<const std::string> added_names);
 
   // Fails for an empty `id`, and for one that is a rounded number.
   StatusOr<RowIdentity> HashRow(std::string_view id, const TableRow& row,
@@ -63,7 +64,7 @@ class RowKeyHasher {
   size_t first_timestamp_slot_;
   bool has_array_values_;
   std::vector<size_t> original_slots_;
-  std::vector<size_t> added_slots_;  // Oldest first.
+  std::vector<std::optional<size_t>> added_slots_;  // Oldest first. Absent if ignored.
   // By slot. Absent for a field that is read verbatim.
   std::vector<std::optional<model::CategoryRules>> category_rules_;
   std::array<std::string, 2> readings_;  // The bytes that each reading of the values hashes.

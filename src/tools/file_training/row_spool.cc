@@ -83,8 +83,12 @@ StatusOr<RowSpool> RowSpool::Create(std::string id_column, std::string time_colu
 
 Status RowSpool::AddFile(const std::string& path, ModelDescription model, TableOptions options,
                          const NoteHandler& on_note) {
-  // `fields add` accepts the label's name until a file has declared it.
-  if (model.features) model::RemoveAddedField(options.label_column, *model.features);
+  std::vector<std::string> added_names;
+  if (model.features) {
+    added_names = model.features->added;
+    // `fields add` accepts the label's name until a file has declared it.
+    model::RemoveAddedField(options.label_column, *model.features);
+  }
   // The id is then the first of TableRow::ids, and the time the last.
   options.id_columns.clear();
   options.inferred_negative_value = inferred_negative_value_;
@@ -95,7 +99,7 @@ Status RowSpool::AddFile(const std::string& path, ModelDescription model, TableO
   ASSIGN_OR_RETURN(RequestRowReader reader, RequestRowReader::Open(path, model, options));
   request_key_ = reader.request_key();
   SpooledFile file{.path = path, .begin = row_count()};
-  RETURN_IF_ERROR(ReadRows(reader, file));
+  RETURN_IF_ERROR(ReadRows(reader, added_names, file));
   if (file.row_count() == 0 && options.accepts_empty_input) {
     on_note("Leaving out this file, which has no rows");
     return OkStatus();
@@ -108,9 +112,10 @@ Status RowSpool::AddFile(const std::string& path, ModelDescription model, TableO
   return OkStatus();
 }
 
-Status RowSpool::ReadRows(RequestRowReader& reader, SpooledFile& file) {
+Status RowSpool::ReadRows(RequestRowReader& reader, std::span<const std::string> added_names,
+                          SpooledFile& file) {
   const model::FeatureSettings& features = reader.options().features;
-  RowKeyHasher hasher(reader.options());
+  RowKeyHasher hasher(reader.options(), added_names);
   std::vector<SpellingCounter> spellings(features.categorical.size() - features.timestamp_count);
   const TableRow& cells = reader.table_row();
   const auto add_location = [&](const Status& error, const std::string& column) {

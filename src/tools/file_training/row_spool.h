@@ -118,7 +118,8 @@ class RowSpool {
   };
 
   RowSpool() = default;
-  Status ReadRows(RequestRowReader& reader, SpooledFile& file);
+  Status ReadRows(RequestRowReader& reader, std::span<const std::string> added_names,
+                  SpooledFile& file);
   // RowIdentity::value_hashes.
   std::span<const ValueHashes> GetIdentityHashes(uint64_t row_index) const;
   // The distinct readings without added fields, which a row has whenever it was learned.

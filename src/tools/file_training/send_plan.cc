@@ -309,8 +309,32 @@ class Planner {
     NoteOverriddenStatement();
     if (options_.statements.learned_until && !spool_.keys().empty()) {
       plan_.stated_rows = std::move(stated_rows);
+      RETURN_IF_ERROR(AddStatedRowsOfInterruptedRun());
     }
     return RevokeCorrectedStatement();
+  }
+
+  // A run's first batch marks the stated rows as handled, but their keys take many batches.
+  Status AddStatedRowsOfInterruptedRun() {
+    const int64_t statement_time = *options_.statements.learned_until;
+    if (statement_time != options_.statement_time) return OkStatus();
+    std::vector<bool> ignored_rows(spool_.row_count(), true);
+    for (uint64_t row = 0; row < spool_.row_count(); ++row) {
+      ignored_rows[row] = !handled_rows_[row] || IsStatedAsLearned(row) != true ||
+                          ids_.local_matches()[row] != kUnknownId;
+    }
+    if (std::ranges::find(ignored_rows, false) == ignored_rows.end()) return OkStatus();
+    ASSIGN_OR_RETURN(const auto matches, ids_.FetchLearnedMatches(client_, ignored_rows));
+    std::vector<uint64_t>& rows = plan_.stated_rows;
+    for (uint64_t row = 0; row < spool_.row_count(); ++row) {
+      if (!ignored_rows[row] && matches[row] == kUnknownId) rows.push_back(row);
+    }
+    // A later file matches the key of an interval with the rows that no other key has matched.
+    ASSIGN_OR_RETURN(std::vector<uint64_t> stored_rows,
+                     FetchStatedRows(client_, spool_, statement_time, rows));
+    std::ranges::sort(stored_rows);
+    std::erase_if(rows, [&](uint64_t row) { return std::ranges::binary_search(stored_rows, row); });
+    return OkStatus();
   }
 
   // The cluster keeps only the latest time, so only a key can show a correction.

@@ -105,6 +105,25 @@ TEST_F(SourceProofTest, RepeatedStatementKeepsItsRows) {
   ExpectOnlyLearned(events);
 }
 
+TEST_F(SourceProofTest, ResumedStatementCoversAllItsRows) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 80)), OkStatus());
+  const uint64_t version = service.GetVersion();
+  const TrainOptions options = {.id_column = "id",
+                                .time_column = "time",
+                                .statements = {fmt::format("learned-until={}", events[79].time)},
+                                .batch_rows = 1,
+                                .max_rows_in_flight = 1};
+  for (const size_t batch_count : {1, 4, 8}) {
+    KillNextRun(batch_count);
+    ASSERT_FALSE(Train("b.csv", Slice(events, 2, 90), options).ok());
+    ASSERT_EQ(Train("b.csv", Slice(events, 2, 90), options), OkStatus());
+    EXPECT_THAT(GetRefusal("c.csv", Slice(events, 1, 100)), HasSubstr("line 2 cannot be proven"));
+    ASSERT_EQ(Train("c.csv", Slice(events, 3, 100)), OkStatus()) << batch_count;
+    ExpectOnlyLearned(events);
+    service.RollBack(version);
+  }
+}
+
 TEST_F(SourceProofTest, RefusalNamesTheUnprovenRowsOfEveryFile) {
   ASSERT_EQ(Train("a.csv", Slice(events, 0, 50), with_times), OkStatus());
   const Status status = TrainPaths({WriteFile("b.csv", Slice(events, 49, 60)),
