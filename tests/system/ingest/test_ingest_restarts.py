@@ -121,8 +121,9 @@ def test_running_process_learns_no_offset_whose_skip_another_one_has_recorded(st
     stream.check_model()
 
 
-def test_stream_continues_in_each_phase_of_an_upgrade(manage_cluster, tmp_path):
-    """Before the finalization, the gateways refuse the conditions of a batch."""
+@pytest.fixture
+def released_stream(manage_cluster, tmp_path):
+    """Its cluster runs release 622ba7d2."""
     if not RELEASED_BINARY.exists():
         pytest.skip("needs `scripts/build-release 622ba7d2`")
     model = tmp_path / "model.toml"
@@ -130,23 +131,52 @@ def test_stream_continues_in_each_phase_of_an_upgrade(manage_cluster, tmp_path):
     cluster = manage_cluster(Cluster(tmp_path / "data", RELEASED_BINARY))
     cluster.start(model=model, servers=1, port=0)
     with contextlib.ExitStack() as resources:
-        stream = Stream(cluster, resources.enter_context(ScriptedBroker()), tmp_path, resources)
-        (partition,) = stream.broker.create_topic("payments")
+        yield Stream(cluster, resources.enter_context(ScriptedBroker()), tmp_path, resources)
 
-        def learn_rows(skipped_index):
-            offset, rows = partition.end_offset + skipped_index, stream.rows.create_rows(30)
-            partition.append_values(rows)
-            stream.run_ingest(step_rows=5, skip_offsets=f"payments:0:{offset}")
-            stream.rows.exclude_rows([rows[skipped_index]])
-            stream.check_model()
 
-        learn_rows(skipped_index=0)
-        cluster.stop()
-        cluster.binary = BINARY
-        cluster.start()
-        learn_rows(skipped_index=12)
-        cluster.run_client("cluster", "finalize-upgrade")
-        learn_rows(skipped_index=12)
+def install_new_release(cluster):
+    cluster.stop()
+    cluster.binary = BINARY
+    cluster.start()
+
+
+def test_stream_continues_in_each_phase_of_an_upgrade(released_stream):
+    """Before the finalization, the gateways refuse the conditions of a batch."""
+    stream = released_stream
+    (partition,) = stream.broker.create_topic("payments")
+
+    def learn_rows(skipped_index):
+        offset, rows = partition.end_offset + skipped_index, stream.rows.create_rows(30)
+        partition.append_values(rows)
+        stream.run_ingest(step_rows=5, skip_offsets=f"payments:0:{offset}")
+        stream.rows.exclude_rows([rows[skipped_index]])
+        stream.check_model()
+
+    learn_rows(skipped_index=0)
+    install_new_release(stream.cluster)
+    learn_rows(skipped_index=12)
+    stream.cluster.run_client("cluster", "finalize-upgrade")
+    learn_rows(skipped_index=12)
+
+
+class OmittedRowsError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OmittedRowsError, reason="see docs/known-issues.md")
+def test_skip_before_the_finalization_is_not_recorded_for_learned_offsets(released_stream):
+    stream = released_stream
+    install_new_release(stream.cluster)
+    (partition,) = stream.broker.create_topic("payments")
+    partition.append_values(stream.rows.create_rows(20))
+    ingest = start_suspended_ingest(stream, skip_offsets="payments:0:0-4")
+    stream.run_ingest(step_rows=5)
+    stream.check_model()
+    ingest.process.send_signal(signal.SIGCONT)
+    ingest.wait_for_exit(0)
+    roll_back_and_replay(stream)
+    if stream.cluster.get_gateway().get_model_state()[1] != 20:
+        raise OmittedRowsError
 
 
 @pytest.mark.parametrize("time_field", [None, "time"])
