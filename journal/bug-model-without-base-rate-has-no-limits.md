@@ -6,4 +6,4 @@
 - **Fix.** Its records count the labels instead, from the upgrade on. So it is unprotected until 100 more frauds have come.
 - **Test.** `test_model_without_a_base_rate_refuses_a_backlog`.
 - **Cost.** Such a model now gets refusals too.
-- **Open.** Models of raw inputs are left out, only because the simulation uses them, and there was no time to rerun its seeds with changed records.
+- **Raw inputs** were first left out, only because the simulation uses such models. Now every model counts while a limit depends on the rate. The simulation's models lift all limits, so their records are unchanged. `test_model_of_raw_inputs_without_a_base_rate_refuses_a_backlog` was an expected failure.

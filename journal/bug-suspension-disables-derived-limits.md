@@ -6,5 +6,4 @@
 - **Fix.** The record says which limits an action has named. Other zeros are copies of the model's values.
 - **Test.** `DerivedLimitsTest.OnlyAnActionThatNamesALimitReplacesIt`.
 - **Cost.** The zeros of 622ba7d2 cannot be told apart. On a model without limits they changed nothing there, so they count as unset.
-- **Open.** An export cannot say that one kind of limit is set and the other is still to be derived. A tester showed that a resize after an early `guards set` so loses the other kind
-  (`test_feed_limit_is_derived_after_an_early_run_limit_and_a_resize`). A fix needs a new key in the model file, and was not attempted for lack of time.
+- **Later.** A limit that was set still [disabled the others in an export](bug-one-limit-disables-the-others.md).

@@ -46,15 +46,16 @@ FeedBalance ReadFeedBalance(TomlReader& reader) {
 GuardSettings ReadGuardSettings(TomlReader& reader) {
   GuardSettings guards;
   for (const bool label : {false, true}) {
-    guards.run_limits[label] =
-        reader
-            .ReadInteger(fmt::format("guards.max_{}_run", kLabelNames[label]), 0, kMaxLabelRunLimit)
-            .value_or(0);
+    const auto limit = reader.ReadInteger(fmt::format("guards.max_{}_run", kLabelNames[label]), 0,
+                                          kMaxLabelRunLimit);
+    guards.run_limits[label] = limit.value_or(0);
+    guards.lifts_run_limit[label] = limit == 0;
   }
+  const auto burst_rows = reader.ReadInteger("guards.feed_burst_rows", 0, kMaxFeedLimitRows);
+  guards.lifts_feed_limit = burst_rows == 0;
   guards.feed_limit = {
       .label = reader.ReadInteger("guards.feed_label", 0, 1).value_or(1) != 0,
-      .burst_rows = static_cast<uint64_t>(
-          reader.ReadInteger("guards.feed_burst_rows", 0, kMaxFeedLimitRows).value_or(0)),
+      .burst_rows = static_cast<uint64_t>(burst_rows.value_or(0)),
       .interval_rows = static_cast<uint64_t>(
           reader.ReadInteger("guards.feed_interval_rows", 1, kMaxFeedLimitRows).value_or(1))};
   guards.required_fields =
@@ -85,12 +86,15 @@ Status ValidateGuardSettings(const ModelSettings& settings) {
 std::string FormatGuardSettings(const GuardSettings& guards) {
   std::string text;
   for (const bool label : {false, true}) {
-    if (guards.run_limits[label] == 0) continue;
+    if (guards.run_limits[label] == 0 && !guards.lifts_run_limit[label]) continue;
     text += fmt::format("max_{}_run = {}\n", kLabelNames[label], guards.run_limits[label]);
   }
-  if (const FeedLimit& limit = guards.feed_limit; limit != FeedLimit()) {
-    text += fmt::format("feed_label = {:d}\nfeed_burst_rows = {}\nfeed_interval_rows = {}\n",
-                        limit.label, limit.burst_rows, limit.interval_rows);
+  if (const FeedLimit& limit = guards.feed_limit; limit != FeedLimit() || guards.lifts_feed_limit) {
+    text += fmt::format("feed_label = {:d}\n", limit.label);
+    if (limit.burst_rows != 0 || guards.lifts_feed_limit) {
+      text += fmt::format("feed_burst_rows = {}\n", limit.burst_rows);
+    }
+    text += fmt::format("feed_interval_rows = {}\n", limit.interval_rows);
   }
   text += FormatTomlNameList("required_fields", guards.required_fields);
   text += FormatTomlNameList("suspended_fields", guards.suspended_fields);
@@ -109,6 +113,12 @@ std::string FormatGuardSettings(const GuardSettings& guards) {
         balance.counted_rows, balance.counted_positive_rows);
   }
   return text.empty() ? text : "\n[guards]\n" + text;
+}
+
+std::string FormatGuardFingerprint(GuardSettings guards) {
+  guards.lifts_run_limit = {};
+  guards.lifts_feed_limit = guards.feed_limit != FeedLimit();
+  return FormatGuardSettings(guards);
 }
 
 }  // namespace neurocut::model

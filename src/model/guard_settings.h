@@ -2,6 +2,7 @@
 // wrong scores. See docs/guards.md.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -14,10 +15,13 @@ namespace neurocut::model {
 class TomlReader;
 struct ModelSettings;
 
-// A model without any limit gets derived ones; see runtime/guards.h.
+// A limit that is 0 and not lifted is derived; see runtime/guards.h.
 struct GuardSettings {
   LabelRunLimits run_limits{};
   FeedLimit feed_limit;
+  // Whether the file has the key of a limit with the value 0.
+  std::array<bool, 2> lifts_run_limit{};  // Indexed by label.
+  bool lifts_feed_limit = false;
   // A scored transaction must have a value for each of these fields.
   std::vector<std::string> required_fields;
   // An export sets these three: the required fields whose requirement an admin has suspended,
@@ -35,5 +39,7 @@ GuardSettings ReadGuardSettings(TomlReader& reader);
 Status ValidateGuardSettings(const ModelSettings& settings);
 // Returns the table with its header and a leading blank line, or an empty string for the default.
 std::string FormatGuardSettings(const GuardSettings& guards);
+// Equals the fingerprint of release 622ba7d2, which reads a lifted limit like an absent one.
+std::string FormatGuardFingerprint(GuardSettings guards);
 
 }  // namespace neurocut::model

@@ -103,7 +103,7 @@ uint64_t HashSettings(const ModelSettings& settings) {
     AppendValue(bytes, settings.layers.front().square_sum_decay);
   }
   if (settings.has_relative_regulation) bytes += "relative_regulation";
-  bytes += FormatGuardSettings(settings.guards);
+  bytes += FormatGuardFingerprint(settings.guards);
   return HashBytes(bytes);
 }
 

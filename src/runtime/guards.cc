@@ -33,21 +33,6 @@ std::optional<double> FindLearnedRowRatio(const model::ModelSettings& settings,
   return std::max(1.0, (row_count - positive_count - run_row_count) / positive_count);
 }
 
-bool HasLimits(const model::GuardSettings& settings) {
-  return settings.run_limits != model::LabelRunLimits{} ||
-         settings.feed_limit != model::FeedLimit();
-}
-
-// Release 622ba7d2 stored neither flag.
-bool SetsRunLimits(const wire::Guards& guards) {
-  return guards.sets_run_limits() || guards.max_negative_run() != 0 ||
-         guards.max_positive_run() != 0;
-}
-
-bool SetsFeedLimit(const wire::Guards& guards) {
-  return guards.sets_feed_limit() || guards.feed_burst_rows() != 0;
-}
-
 model::LabelRunLimits GetConfiguredRunLimits(const model::GuardSettings& settings,
                                              const wire::Record& record) {
   if (!record.has_guards()) return settings.run_limits;
@@ -60,6 +45,19 @@ model::FeedLimit GetConfiguredFeedLimit(const model::GuardSettings& settings,
   return {.label = settings.feed_limit.label,
           .burst_rows = record.guards().feed_burst_rows(),
           .interval_rows = record.guards().feed_interval_rows()};
+}
+
+// Release 622ba7d2 stored no flag, so its zeros lift only the limits that the model has.
+bool DerivesRunLimit(const model::GuardSettings& settings, const wire::Record& record, bool label) {
+  const wire::Guards& guards = record.guards();
+  return settings.run_limits[label] == 0 && !settings.lifts_run_limit[label] &&
+         GetConfiguredRunLimits(settings, record)[label] == 0 &&
+         !(label ? guards.sets_max_positive_run() : guards.sets_max_negative_run());
+}
+
+bool DerivesFeedLimit(const model::GuardSettings& settings, const wire::Record& record) {
+  return settings.feed_limit.burst_rows == 0 && !settings.lifts_feed_limit &&
+         record.guards().feed_burst_rows() == 0 && !record.guards().sets_feed_burst_rows();
 }
 
 Status ChangeRunLimits(const wire::AdminRequest& request, model::LabelRunLimits& limits) {
@@ -170,30 +168,39 @@ void CopyGuardState(const wire::Record& source, wire::Record& target) {
 
 model::LabelRunLimits GetRunLimits(const model::ModelSettings& settings,
                                    const wire::Record& record) {
+  model::LabelRunLimits limits = GetConfiguredRunLimits(settings.guards, record);
   const std::optional<double> row_ratio = FindLearnedRowRatio(settings, record);
-  if (!row_ratio || HasLimits(settings.guards) || SetsRunLimits(record.guards())) {
-    return GetConfiguredRunLimits(settings.guards, record);
+  if (!row_ratio) return limits;
+  if (DerivesRunLimit(settings.guards, record, false)) {
+    // An attack raises the base rate, but the runs before it still show the usual rate.
+    const double max_negative_run =
+        std::max({kMinDerivedNegativeRun, model::kRareLabelRunLimit * *row_ratio,
+                  model::kLongestRunMargin * record.feed_balance().longest_run_rows()});
+    limits[0] = static_cast<uint64_t>(std::min<double>(max_negative_run, model::kMaxLabelRunLimit));
   }
-  // An attack raises the base rate, but the runs before it still show the usual rate.
-  const double max_negative_run =
-      std::max({kMinDerivedNegativeRun, model::kRareLabelRunLimit * *row_ratio,
-                model::kLongestRunMargin * record.feed_balance().longest_run_rows()});
-  return {static_cast<uint64_t>(std::min<double>(max_negative_run, model::kMaxLabelRunLimit)),
-          model::kRareLabelRunLimit};
+  if (DerivesRunLimit(settings.guards, record, true)) limits[1] = model::kRareLabelRunLimit;
+  return limits;
 }
 
 model::FeedLimit GetFeedLimit(const model::ModelSettings& settings, const wire::Record& record) {
   model::FeedLimit limit = GetConfiguredFeedLimit(settings.guards, record);
   const std::optional<double> row_ratio = FindLearnedRowRatio(settings, record);
-  if (!row_ratio || !limit.label || limit.interval_rows != model::FeedLimit().interval_rows) {
-    return limit;
+  if (!row_ratio || !limit.label) return limit;
+  if (limit.interval_rows == model::FeedLimit().interval_rows) {
+    limit.interval_rows = std::min(static_cast<uint64_t>(model::kRowsPerFeedInterval * *row_ratio),
+                                   model::kMaxFeedLimitRows);
   }
-  limit.interval_rows = std::min(static_cast<uint64_t>(model::kRowsPerFeedInterval * *row_ratio),
-                                 model::kMaxFeedLimitRows);
-  if (!HasLimits(settings.guards) && !SetsFeedLimit(record.guards())) {
-    limit.burst_rows = model::kMinFeedBurstRows;
-  }
+  if (DerivesFeedLimit(settings.guards, record)) limit.burst_rows = model::kMinFeedBurstRows;
   return limit;
+}
+
+bool NeedsLabelCounts(const model::ModelSettings& settings, const wire::Record& record) {
+  if (settings.has_base_rate_bias) return false;
+  const model::GuardSettings& guards = settings.guards;
+  const model::FeedLimit limit = GetConfiguredFeedLimit(guards, record);
+  return DerivesRunLimit(guards, record, false) || DerivesRunLimit(guards, record, true) ||
+         DerivesFeedLimit(guards, record) ||
+         (limit.burst_rows != 0 && limit.interval_rows == model::FeedLimit().interval_rows);
 }
 
 model::FeedBalance GetFeedBalance(const model::ModelSettings& settings,
@@ -259,20 +266,23 @@ wire::GuardReport MakeGuardReport(const model::ModelSettings& model_settings,
 model::GuardSettings ExportGuardSettings(const model::ModelSettings& model_settings,
                                          const wire::Record& record) {
   const model::GuardSettings& settings = model_settings.guards;
-  // A model with any stated limit derives none, so it must state the derived ones too.
-  const bool states_limits =
-      record.has_guards() &&
-      (HasLimits(settings) || SetsRunLimits(record.guards()) || SetsFeedLimit(record.guards()));
-  model::GuardSettings exported{
-      .run_limits = states_limits ? GetRunLimits(model_settings, record) : settings.run_limits,
-      .feed_limit = states_limits ? GetFeedLimit(model_settings, record) : settings.feed_limit,
-      .required_fields = settings.required_fields};
+  // A derived limit is not written, so that it stays derived.
+  model::GuardSettings exported{.run_limits = GetConfiguredRunLimits(settings, record),
+                                .feed_limit = GetConfiguredFeedLimit(settings, record),
+                                .required_fields = settings.required_fields};
+  for (const bool label : {false, true}) {
+    exported.lifts_run_limit[label] =
+        exported.run_limits[label] == 0 && !DerivesRunLimit(settings, record, label);
+  }
+  exported.lifts_feed_limit =
+      exported.feed_limit.burst_rows == 0 && !DerivesFeedLimit(settings, record);
   for (uint32_t index = 0; const std::string& name : settings.required_fields) {
     if (IsFieldSuspended(settings, record, index++)) exported.suspended_fields.push_back(name);
   }
   // A release without cluster version 5 cannot read the balance.
   const bool has_balance = record.has_feed_balance() &&
-                           GetFeedLimit(model_settings, record).burst_rows != 0 &&
+                           (GetFeedLimit(model_settings, record).burst_rows != 0 ||
+                            record.feed_balance().counted_positive_rows() != 0) &&
                            GetClusterVersion(record) >= kClusterVersion5;
   if (has_balance) exported.initial_feed_balance = ReadFeedBalance(record.feed_balance());
   // The export of a model without stated or derived limits gets no [guards] table.
@@ -289,12 +299,11 @@ StatusOr<wire::Guards> ChangeGuards(const model::ModelSettings& model_settings,
   const bool changes_fields = request.kind() != wire::AdminRequest::SET_RUN_LIMITS;
   // A derived limit stays derived unless the request changes it. Cluster version 4 would lower
   // weights by a stored feed limit.
-  const bool changes_run_limits = request.has_max_negative_run() || request.has_max_positive_run();
-  model::LabelRunLimits limits = changes_run_limits ? GetRunLimits(model_settings, record)
-                                                    : GetConfiguredRunLimits(settings, record);
+  model::LabelRunLimits limits = GetConfiguredRunLimits(settings, record);
   const bool changes_feed_limit = request.has_feed_burst_rows() || request.has_feed_interval_rows();
-  model::FeedLimit feed_limit = changes_feed_limit ? GetFeedLimit(model_settings, record)
-                                                   : GetConfiguredFeedLimit(settings, record);
+  model::FeedLimit feed_limit = request.has_feed_burst_rows()
+                                    ? GetFeedLimit(model_settings, record)
+                                    : GetConfiguredFeedLimit(settings, record);
   if (!changes_fields) {
     RETURN_IF_ERROR(ChangeRunLimits(request, limits));
     RETURN_IF_ERROR(ChangeFeedLimit(request, feed_limit));
@@ -306,9 +315,13 @@ StatusOr<wire::Guards> ChangeGuards(const model::ModelSettings& model_settings,
   wire::Guards guards;
   guards.set_max_negative_run(limits[0]);
   guards.set_max_positive_run(limits[1]);
-  guards.set_sets_run_limits(changes_run_limits || record.guards().sets_run_limits());
-  guards.set_sets_feed_limit(changes_feed_limit || record.guards().sets_feed_limit());
-  if (changes_feed_limit || record.guards().has_feed_interval_rows()) {
+  const wire::Guards& earlier = record.guards();
+  guards.set_sets_max_negative_run(request.has_max_negative_run() ||
+                                   earlier.sets_max_negative_run());
+  guards.set_sets_max_positive_run(request.has_max_positive_run() ||
+                                   earlier.sets_max_positive_run());
+  guards.set_sets_feed_burst_rows(request.has_feed_burst_rows() || earlier.sets_feed_burst_rows());
+  if (changes_feed_limit || earlier.has_feed_interval_rows()) {
     guards.set_feed_burst_rows(feed_limit.burst_rows);
     guards.set_feed_interval_rows(feed_limit.interval_rows);
   }

@@ -25,11 +25,14 @@ void CopyGuardState(const wire::Record& source, wire::Record& target);
 
 // In these functions, `settings` must be those of the cluster that has committed `record`.
 //
-// If neither the model nor an admin has set a limit, these two derive it from the base rate, once
-// the model has learned that positive rows are rare.
+// These two derive each limit that neither the model nor an admin has set or lifted from the base
+// rate, once the model has learned that positive rows are rare.
 model::LabelRunLimits GetRunLimits(const model::ModelSettings& settings,
                                    const wire::Record& record);
 model::FeedLimit GetFeedLimit(const model::ModelSettings& settings, const wire::Record& record);
+// Whether the step after `record` must count its labels, because a limit depends on their rate and
+// the model has no base rate.
+bool NeedsLabelCounts(const model::ModelSettings& settings, const wire::Record& record);
 // If `record` has learned rows but no balance, as after an upgrade, their longest run is unknown.
 // It then counts as so long that only the limit on runs applies, until it has decayed.
 model::FeedBalance GetFeedBalance(const model::ModelSettings& settings, const wire::Record& record);

@@ -102,7 +102,7 @@ Status FillRecord(const model::ModelSettings& settings, const wire::Record& base
   for (const LoggedBatch& batch : batches) labels.AddBatch(batch);
   *record.mutable_label_run() = runtime::MakeLabelRunMessage(labels.run());
   model::FeedBalance balance = labels.feed_balance();
-  if (!settings.has_base_rate_bias && settings.features) {
+  if (runtime::NeedsLabelCounts(settings, base)) {
     balance.CountLabels(result.summary.SumLabels().row_counts);
   }
   runtime::SetFeedBalance(record, balance);

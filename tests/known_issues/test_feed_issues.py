@@ -109,18 +109,6 @@ def test_attack_on_one_key_with_amounts_as_weights_is_learned(start_cluster, tmp
     check_promise(refusal is None, refusal)
 
 
-def test_feed_limit_is_derived_after_an_early_run_limit_and_a_resize(start_cluster, generator):
-    features = 'categorical = ["terminal", "channel"]\nnumeric = ["amount"]'
-    cluster = start_cluster(f"[features]\n{features}\n[network]\nneurons = 20000")
-    cluster.run_client("guards", "set", max_positive_run=300)
-    cluster.stop()
-    cluster.start(partitions=2, servers=2)
-    gateway = cluster.get_gateway()
-    assert find_refusal(gateway, "live", generate_rows(generator, HISTORY_ROW_COUNT), 500) is None
-    refusal = find_refusal(gateway, "disputes", generate_backlog(generator), 100)
-    check_promise(refusal is not None, "the backlog was learned")
-
-
 def test_sudden_tenfold_fall_of_the_fraud_rate_is_learned(trained_cluster, generator):
     """One in 50 gaps between the frauds of that rate has at least 3,000 rows."""
     rows = [row | {"fraud": 0} for row in generate_rows(generator, 3500)]

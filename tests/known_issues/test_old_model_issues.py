@@ -41,16 +41,3 @@ def test_old_model_refuses_a_row_without_a_field_that_all_rows_had(start_cluster
     gateway = start_trained_gateway(start_cluster, tmp_path, features, rows)
     response = gateway.send_until_decided("/v1/score", {"transactions": [{"shop": "s1"}]})
     check_promise(response.status_code == 400, response.text)
-
-
-def test_model_of_raw_inputs_without_a_base_rate_refuses_a_backlog(start_cluster):
-    model_text = "[network]\nneurons = 1000\nlayer_shares = [1]\n[training]\nbase_rate_bias = false"
-    gateway = start_cluster(model_text).get_gateway()
-
-    def make_batch(sequence, labels):
-        rows = [{"indices": [index % 100], "values": [1]} for index in range(len(labels))]
-        return {"producer_id": "feed", "sequence": sequence, "inputs": rows, "labels": labels}
-
-    gateway.train_batch(make_batch(0, [int(index % 50 == 0) for index in range(10_000)]))
-    response = gateway.send_until_decided("/v1/train", make_batch(1, [1] * 900))
-    check_promise(response.status_code == 409, response.text)

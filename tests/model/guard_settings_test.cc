@@ -33,6 +33,23 @@ TEST(GuardSettingsTest, EachKeySurvivesAnExportAndChangesTheFingerprint) {
   }
 }
 
+// Release 622ba7d2 must compute the same fingerprint.
+TEST(GuardSettingsTest, LiftedLimitSurvivesAnExportAndKeepsTheFingerprint) {
+  for (const std::string other_keys : {"", "feed_interval_rows = 7\n"}) {
+    const ModelSettings derived = ParseWithGuards(other_keys).value().settings;
+    for (const char* key :
+         {"max_negative_run = 0", "max_positive_run = 0", "feed_burst_rows = 0"}) {
+      const ModelFile lifted = ParseWithGuards(other_keys + key).value();
+      EXPECT_NE(lifted.settings.guards, derived.guards);
+      EXPECT_EQ(ParseModelFile(FormatModelFile(lifted)).value().settings.guards,
+                lifted.settings.guards);
+      EXPECT_EQ(HashSettings(lifted.settings), HashSettings(derived));
+    }
+  }
+  EXPECT_EQ(FormatGuardFingerprint({.feed_limit = {.interval_rows = 7}}),
+            "\n[guards]\nfeed_label = 1\nfeed_burst_rows = 0\nfeed_interval_rows = 7\n");
+}
+
 TEST(GuardSettingsTest, InvalidKeysAreNamed) {
   for (const auto& [keys, expected] :
        {std::pair("required_fields = ['c']", "\"c\", which is no field"),

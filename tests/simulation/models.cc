@@ -21,12 +21,19 @@ bool SetWorkLimit(ExplicitNetworkData& data, Random& random) {
          data.settings.max_visits_per_row;
 }
 
+// The workloads draw labels without regard to the guards.
+void LiftLabelLimits(model::GuardSettings& guards) {
+  guards.lifts_run_limit = {true, true};
+  guards.lifts_feed_limit = true;
+}
+
 }  // namespace
 
 std::unique_ptr<model::Network> MakeModel(uint64_t seed, bool has_work_limit) {
   Random random(seed);
   while (true) {
     ExplicitNetworkData data = MakeRandomNetworkData(random.DrawBits(), {.max_layer_count = 4});
+    LiftLabelLimits(data.settings.guards);
     if (random.DrawBool(0.2)) data.settings.initial_version = Version(1000);
     if (!has_work_limit || SetWorkLimit(data, random)) {
       return CreateExplicitNetwork(std::move(data)).value();
@@ -37,6 +44,7 @@ std::unique_ptr<model::Network> MakeModel(uint64_t seed, bool has_work_limit) {
 std::unique_ptr<model::Network> MakeDenseModel(uint32_t layer_count, uint32_t layer_size,
                                                std::optional<uint64_t> max_visits_per_row) {
   ExplicitNetworkData data;
+  LiftLabelLimits(data.settings.guards);
   if (max_visits_per_row) data.settings.max_visits_per_row = *max_visits_per_row;
   for (uint32_t layer = 0; layer < layer_count; ++layer) {
     const model::NeuronId begin = layer * layer_size;

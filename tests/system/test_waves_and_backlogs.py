@@ -186,3 +186,28 @@ def test_sample_of_chargebacks_with_large_weights_is_refused(start_cluster, tmp_
     result = cluster.run_client("train", write_rows(tmp_path / "sample.jsonl", rows), **options)
     assert "like a backlog" in result.stderr
     assert cluster.get_gateway().get_model_state()[1] == HISTORY_ROW_COUNT
+
+
+def test_feed_limit_is_derived_after_an_early_run_limit_and_a_resize(start_cluster, generator):
+    features = 'categorical = ["terminal", "channel"]\nnumeric = ["amount"]'
+    cluster = start_cluster(f"[features]\n{features}\n[network]\nneurons = 20000")
+    cluster.run_client("guards", "set", max_positive_run=300)
+    cluster.stop()
+    cluster.start(partitions=2, servers=2)
+    gateway = cluster.get_gateway()
+    assert find_refusal(gateway, "live", generate_rows(generator, HISTORY_ROW_COUNT), 500) is None
+    refusal = find_refusal(gateway, "disputes", generate_backlog(generator), 100)
+    assert refusal is not None
+
+
+def test_model_of_raw_inputs_without_a_base_rate_refuses_a_backlog(start_cluster):
+    model_text = "[network]\nneurons = 1000\nlayer_shares = [1]\n[training]\nbase_rate_bias = false"
+    gateway = start_cluster(model_text).get_gateway()
+
+    def make_batch(sequence, labels):
+        rows = [{"indices": [index % 100], "values": [1]} for index in range(len(labels))]
+        return {"producer_id": "feed", "sequence": sequence, "inputs": rows, "labels": labels}
+
+    gateway.train_batch(make_batch(0, [int(index % 50 == 0) for index in range(10_000)]))
+    response = gateway.send_until_decided("/v1/train", make_batch(1, [1] * 900))
+    assert response.status_code == 409, response.text

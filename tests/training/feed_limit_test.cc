@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/random.h"
+#include "model/directory/model_file.h"
 #include "runtime/cluster_version.h"
 #include "runtime/guards.h"
 #include "training/label_runs.h"
@@ -174,6 +175,52 @@ wire::Record MakeTrainedRecord(double base_rate, double row_count) {
   return record;
 }
 
+// The guards pass through the text of a model file.
+model::ModelSettings ExportSettings(model::ModelSettings settings, const wire::Record& record) {
+  const std::string table =
+      model::FormatGuardSettings(runtime::ExportGuardSettings(settings, record));
+  settings.guards =
+      model::ParseModelFile("network.layer_sizes = [8]\n" + table).value().settings.guards;
+  return settings;
+}
+
+TEST(DerivedLimitsTest, EachLimitStaysDerivedOrSetInAnEarlyExport) {
+  const model::ModelSettings settings{.has_base_rate_bias = true};
+  for (const size_t index : {0, 1, 2, 3}) {
+    for (const uint64_t value : {0, 300}) {
+      if (index == 3 && value == 0) continue;  // No valid feed_interval_rows.
+      wire::AdminRequest request;
+      request.set_kind(wire::AdminRequest::SET_RUN_LIMITS);
+      if (index == 0) request.set_max_negative_run(value);
+      if (index == 1) request.set_max_positive_run(value);
+      if (index == 2) request.set_feed_burst_rows(value);
+      if (index == 3) request.set_feed_interval_rows(value);
+      wire::Record early_record;
+      *early_record.mutable_guards() = runtime::ChangeGuards(settings, {}, request).value();
+      const wire::Record exported_record = MakeTrainedRecord(0.0101, 1e6);
+      wire::Record record = exported_record;
+      record.MergeFrom(early_record);
+      std::array<uint64_t, 4> expected = {20'000, 150, 20, 392};
+      expected[index] = value;
+      for (const wire::GuardReport& report :
+           {runtime::MakeGuardReport(settings, record),
+            runtime::MakeGuardReport(ExportSettings(settings, early_record), exported_record)}) {
+        EXPECT_EQ((std::array{report.max_negative_run(), report.max_positive_run(),
+                              report.feed_burst_rows(), report.feed_interval_rows()}),
+                  expected);
+      }
+    }
+  }
+}
+
+TEST(DerivedLimitsTest, EarlyExportKeepsTheCountedLabels) {
+  wire::Record record;
+  record.set_cluster_version(runtime::kClusterVersion5);
+  const model::FeedBalance balance = {.counted_rows = 9000, .counted_positive_rows = 90};
+  runtime::SetFeedBalance(record, balance);
+  EXPECT_EQ(ExportSettings({}, record).guards.initial_feed_balance, balance);
+}
+
 TEST(DerivedLimitsTest, ModelWithoutLimitsGetsThemOncePositiveRowsAreKnownToBeRare) {
   model::ModelSettings settings;
   settings.has_base_rate_bias = true;
@@ -194,7 +241,9 @@ TEST(DerivedLimitsTest, ModelWithoutLimitsGetsThemOncePositiveRowsAreKnownToBeRa
   EXPECT_EQ(runtime::GetRunLimits(settings, record)[1], 0);
   EXPECT_EQ(runtime::GetFeedLimit(settings, record).burst_rows, 20);
   EXPECT_EQ(runtime::GetDiscountLimit(settings.guards, record).burst_rows, 0);
-  EXPECT_EQ(runtime::ExportGuardSettings(settings, record).feed_limit.burst_rows, 20);
+  const model::ModelSettings exported = ExportSettings(settings, record);
+  EXPECT_EQ(runtime::GetFeedLimit(exported, MakeTrainedRecord(0.001, 1e6)).burst_rows, 20);
+  EXPECT_EQ(runtime::GetDiscountLimit(exported.guards, {}).burst_rows, 0);
   request.set_feed_burst_rows(0);
   *record.mutable_guards() = runtime::ChangeGuards(settings, record, request).value();
   EXPECT_EQ(runtime::GetFeedLimit(settings, record).burst_rows, 0);

@@ -1,0 +1,16 @@
+# One stated limit disabled the derivation of the others
+
+- **Found by** two models that tested upgrades.
+- **Symptom.** After `guards set --max-positive-run 300` and a resize, both before the 100th fraud, a backlog was learned for ever. After the 100th fraud but before the finalization, the same steps made cluster version 4 lower the weight of 117 rows.
+  An early `guards set` of one run limit, or of `--feed-interval-rows`, also left its partner at 0 without any resize.
+- **Cause.** Only a model without any limit derived them, so an export had to state the derived values, which an early one did not have. A record had one flag for each pair of limits.
+- **Fix.** Each limit is derived unless the file or an action names it, and a 0 lifts it. An export writes no derived value, and keeps the labels that were counted so far.
+- **Tests.** `test_feed_limit_is_derived_after_an_early_run_limit_and_a_resize`, which was an expected failure; `EachLimitStaysDerivedOrSetInAnEarlyExport`, `EarlyExportKeepsTheCountedLabels` and `LiftedLimitSurvivesAnExportAndKeepsTheFingerprint`.
+  `ModelWithoutLimitsGetsThemOncePositiveRowsAreKnownToBeRare` required a stated limit in the export. It now requires that the exported model has that limit, and lowers no weight.
+- **Cost.** A hand-written file with only some limits now gets the others, and so does an export in which `622ba7d2` omitted a lifted run limit. The rules of the limits are unchanged.
+
+| Rejected on paper | Why |
+|---|---|
+| A key that lists the derived limits | It was first assumed to be necessary. `622ba7d2` refuses unknown keys, so a resize before the finalization would lose either the limit or the way back. |
+| Default values in an early export | The negative run depends on the rate, and a stated feed limit lowers weights in cluster version 4. |
+| The zeros in the fingerprint | Nodes of two releases would compute different ones for a stored file. |
