@@ -163,7 +163,11 @@ void CopyGuardState(const wire::Record& source, wire::Record& target) {
   target.clear_feed_usage();
   if (source.has_label_run()) *target.mutable_label_run() = source.label_run();
   if (source.has_feed_usage()) *target.mutable_feed_usage() = source.feed_usage();
-  SetFeedBalance(target, ReadFeedBalance(source.feed_balance()));
+  model::FeedBalance balance = ReadFeedBalance(source.feed_balance());
+  // A rollback keeps applied_rows, so GetFeedBalance would take an untrained model's empty balance
+  // for an unknown one. A run of one row changes no limit.
+  if (source.applied_rows() == 0 && target.applied_rows() != 0) balance.AddCommonRun(1);
+  SetFeedBalance(target, balance);
 }
 
 model::LabelRunLimits GetRunLimits(const model::ModelSettings& settings,

@@ -211,3 +211,14 @@ def test_model_of_raw_inputs_without_a_base_rate_refuses_a_backlog(start_cluster
     gateway.train_batch(make_batch(0, [int(index % 50 == 0) for index in range(10_000)]))
     response = gateway.send_until_decided("/v1/train", make_batch(1, [1] * 900))
     assert response.status_code == 409, response.text
+
+
+def test_rollback_to_the_untrained_model_restores_its_limit_on_good_rows(start_cluster, generator):
+    guards = "[guards]\nmax_negative_run = 8000\nfeed_burst_rows = 20\nfeed_interval_rows = 400\n"
+    cluster = start_cluster(MODEL_WITHOUT_GUARDS + guards)
+    gateway = cluster.get_gateway()
+    expected = gateway.fetch_json("/v1/guards")["feed_max_common_run"]
+    assert find_refusal(gateway, "first", generate_rows(generator, 200), 100) is None
+    cluster.run_client("rollback", to_version=0)
+    assert find_refusal(gateway, "second", generate_rows(generator, 200), 100) is None
+    assert gateway.fetch_json("/v1/guards")["feed_max_common_run"] == expected
