@@ -110,6 +110,16 @@ def test_integers_with_a_missing_value_are_refused_in_a_verbatim_field(verbatim_
     assert verbatim_client.score_rows(frame.astype("string")).logits == expected
 
 
+@pytest.mark.parametrize("value", [2.0, np.float32(2)])
+def test_integral_float_of_a_dict_is_refused_in_a_verbatim_field(verbatim_client, value):
+    producer = Producer(verbatim_client, "ledger")
+    with pytest.raises(NeurocutError, match=r"may be the category 2 or 2\.0"):
+        verbatim_client.score_rows({"code": value})
+    with pytest.raises(NeurocutError, match=r"may be the category 2 or 2\.0"):
+        producer.send_batch([{"code": value}], [1])
+    producer.send_batch([{"code": 2}, {"code": 2.5}], [1, 0])
+
+
 def test_advice_for_padded_texts_keeps_other_columns(verbatim_client):
     with pytest.raises(NeurocutError, match=r'astype\("string"\)\.to_dict\("records"\)'):
         verbatim_client.score_rows(pd.DataFrame({"code": [" a"]}))

@@ -172,7 +172,7 @@ class Client:
         With `explain`, each row gets up to that many reasons, and counts once more for each field.
         """
         copied_rows = list(self.iterate_rows(rows))
-        body = encode_rows(copied_rows, self._is_canonical_category) | {
+        body = encode_rows(copied_rows, self._is_canonical_category, self.is_verbatim_field) | {
             "min_version": min_version,
             "timeout_ms": timeout_ms,
         }
@@ -366,7 +366,9 @@ class Client:
         return model
 
     def _encode_rows(self, rows: Rows) -> dict[str, object]:
-        return encode_rows(self.iterate_rows(rows), self._is_canonical_category)
+        return encode_rows(
+            self.iterate_rows(rows), self._is_canonical_category, self.is_verbatim_field
+        )
 
     def _send_request(
         self,

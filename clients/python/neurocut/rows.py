@@ -202,8 +202,19 @@ def convert_weights(weights: Iterable[object]) -> list[object]:
     return [None if value in (math.inf, -math.inf) else value for value in converted]
 
 
-def convert_field(name: str, value: Any, is_canonical_category: Callable[[str], bool]) -> object:
+def convert_field(
+    name: str,
+    value: Any,
+    is_canonical_category: Callable[[str], bool],
+    is_verbatim: Callable[[str], bool],
+) -> object:
     """Like convert_value, but treats a float32 category as the gateway treats an FP32 tensor."""
+    if is_integral_float(value) and is_verbatim(name):
+        raise NeurocutError(
+            "invalid_argument",
+            f'verbatim field "{name}": the float {value!s} may be the category {int(value)} or '
+            f"{value!s}; pass the text that the model was trained with",
+        )
     converted = convert_value(name, value)
     limit = NARROW_FLOAT_INTEGER_LIMITS.get(type(value).__name__)
     if limit is None or converted is None or not is_canonical_category(name):
@@ -217,7 +228,9 @@ def convert_field(name: str, value: Any, is_canonical_category: Callable[[str], 
     return str(value)
 
 
-def encode_row(row: Row, is_canonical_category: Callable[[str], bool]) -> dict[str, object]:
+def encode_row(
+    row: Row, is_canonical_category: Callable[[str], bool], is_verbatim: Callable[[str], bool]
+) -> dict[str, object]:
     if isinstance(row, SparseRow):
         return {
             "indices": [convert_value("indices", index) for index in row.indices],
@@ -228,13 +241,15 @@ def encode_row(row: Row, is_canonical_category: Callable[[str], bool]) -> dict[s
     return {
         name: value
         if type(value) in PLAIN_TYPES
-        else convert_field(name, value, is_canonical_category)
+        else convert_field(name, value, is_canonical_category, is_verbatim)
         for name, value in row.items()
     }
 
 
 def encode_rows(
-    rows: Rows, is_canonical_category: Callable[[str], bool] = lambda _name: False
+    rows: Rows,
+    is_canonical_category: Callable[[str], bool] = lambda _name: False,
+    is_verbatim: Callable[[str], bool] = lambda _name: False,
 ) -> dict[str, object]:
     """Returns the member of a request body that holds `rows`, or no member if there is no row."""
     row_list = list(iterate_rows(rows))
@@ -243,5 +258,5 @@ def encode_rows(
     are_sparse = {isinstance(row, SparseRow) for row in row_list}
     if len(are_sparse) > 1:
         raise TypeError("rows must be all mappings or all SparseRow")
-    encoded_rows = [encode_row(row, is_canonical_category) for row in row_list]
+    encoded_rows = [encode_row(row, is_canonical_category, is_verbatim) for row in row_list]
     return {"inputs" if True in are_sparse else "transactions": encoded_rows}
