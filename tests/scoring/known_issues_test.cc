@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/scoring/loaded_cluster.h"
+#include "tests/simulation/known_issue.h"
 
 namespace neurocut::scoring {
 namespace {
@@ -45,6 +46,22 @@ TEST(KnownIssueTest, BurstsOfASlowTimerAreAnsweredLateAndNotRefused) {
   run.FinishLoad(1500ms);
   EXPECT_GT(client.GetShare([](const Exchange& exchange) { return exchange.latency >= 100ms; }),
             0.01);
+}
+
+// journal/bursts.md. The last case of TimerTest, which shows it with about one seed in seven.
+TEST(KnownIssueTest, SlightOverloadOfASlowTimerIsRefusedLate) {
+  simulation::ExpectKnownViolation(4, [](uint64_t seed) {
+    LoadedCluster run({}, seed);
+    const Client& steady = run.AddClient({.rows_per_second = 3800, .period = 100ms});
+    run.scheduler().RunFor(1s);
+    const TimePoint detection_deadline = run.scheduler().now() + 400ms;
+    const Client& excess = run.AddClient({.rows_per_second = 2 * 3800, .period = 100ms});
+    run.FinishLoad(1s);
+    const auto is_slow = [&](const Exchange& exchange) {
+      return exchange.send_time > detection_deadline && exchange.latency >= 100ms;
+    };
+    return steady.GetShare(is_slow) + excess.GetShare(is_slow) > 0;
+  });
 }
 
 // journal/bursts.md. The other two servers could score about four fifths of the load.

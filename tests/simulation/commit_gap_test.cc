@@ -207,16 +207,16 @@ TEST_P(CommitGapSeedsTest, SaturatedServersRefuseNoScore) {
 }
 
 TEST_P(CommitGapSeedsTest, PausedScorerGetsNoLongAttemptDiscarded) {
-  RunWithLongSteps(
-      [](Simulation& run) {
-        DiscardedAttemptCounter discarded_attempts;
-        run.cluster.AddObserver(discarded_attempts);
-        run.cluster.Pause(DrawServer(run, /*is_trainer=*/false), 2s);
-        run.scheduler.RunFor(5500ms);
-        run.cluster.RemoveObserver(discarded_attempts);
-        EXPECT_EQ(discarded_attempts.count(), 0);
-      },
-      /*seed_count=*/1, /*only_seed=*/9017);
+  const auto run_scenario = [](Simulation& run) {
+    DiscardedAttemptCounter discarded_attempts;
+    run.cluster.AddObserver(discarded_attempts);
+    run.cluster.Pause(DrawServer(run, /*is_trainer=*/false), 2s);
+    run.scheduler.RunFor(5500ms);
+    run.cluster.RemoveObserver(discarded_attempts);
+    EXPECT_EQ(discarded_attempts.count(), 0);
+  };
+  RunWithLongSteps(run_scenario, /*seed_count=*/1, /*only_seed=*/9017);
+  RunWithLongSteps(run_scenario, kSeedCount / 2);
 }
 
 auto ListSmallClusters() {

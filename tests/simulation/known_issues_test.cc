@@ -120,6 +120,27 @@ TEST(KnownIssueTest, LostCopyOfASnapshotIsNotReplacedFromAnIsolatedServer) {
   });
 }
 
+// The coordinator names only reporting servers as sources, and server-0 writes no checkpoints.
+TEST(KnownIssueTest, ServerCopiesNothingFromPeersThatNoControllerReaches) {
+  RunSeed(GetFirstSeed(), {.partition_count = 1, .replica_count = 6, .checkpoint_interval = 1s},
+          [](Simulation& run) {
+            std::vector<NodeId> peers = run.cluster.topology().servers();
+            std::erase(peers, NodeId(0));
+            std::vector<NodeId> others = run.cluster.ListNodes();
+            std::erase_if(others,
+                          [&](NodeId node) { return run.cluster.topology().IsServer(node); });
+            run.scheduler.RunFor(5s);
+            run.cluster.Kill(NodeId(0), Crash::kProcess, 1s);
+            run.cluster.network().AddCut(peers, others, CutKind::kDrop, 30s);
+            run.cluster.network().AddCut(others, peers, CutKind::kDrop, 30s);
+            run.scheduler.RunFor(10s);
+            run.clients.TakeCounters();
+            run.scheduler.RunFor(19s);
+            EXPECT_EQ(run.clients.counters().served_score_count, 0);
+            run.ExpectProgress();
+          });
+}
+
 // A new coordinator starts no rollback until the servers have had 1.2 s to report.
 TEST(KnownIssueTest, TakeoverEverySecondPreventsARollback) {
   RunSeed(1, {}, [](Simulation& run) {

@@ -6,7 +6,7 @@ namespace neurocut::simulation {
 namespace {
 
 constexpr Duration kMaxOutage = 5s;
-// For loading checkpoints. A recovery that replays nothing new for longer is stuck.
+// For loading checkpoints, and for all replays of rows that were replayed since the last fault.
 constexpr Duration kMaxRestoreDuration = 5s;
 // For how long a status may be positive between two served scores.
 constexpr Duration kMaxStatusLag = 2s;
@@ -30,16 +30,24 @@ void LivenessChecker::OnSend(NodeId /*sender*/, std::span<const NodeId> /*receiv
   // No server is told to restore if restarted ones have already loaded the checkpoint.
   is_recovering_ |=
       message.desired_state().sync().is_restoring() || message.training_request().is_replay();
-  if (is_recovering_ && message.prepare().result().version() > replayed_version_) {
-    replayed_version_ = message.prepare().result().version();
-    is_replaying_ = true;
+  if (!message.training_request().is_replay()) return;
+  const size_t fault_count = std::ranges::count_if(
+      fault_times_, [this](TimePoint time) { return time <= simulation_.scheduler.now(); });
+  if (std::exchange(past_fault_count_, fault_count) != fault_count) replayed_rows_.clear();
+  for (const wire::TrainingRequest::Pass& pass : message.training_request().passes()) {
+    for (const wire::BatchSlice& slice : pass.slices()) {
+      std::set<uint32_t>& rows =
+          replayed_rows_[{runtime::GetSegmentKey(slice.segment()), slice.position()}];
+      for (uint32_t index = 0; index < slice.row_count(); ++index) {
+        is_replaying_ |= rows.insert(slice.row_begin() + index).second;
+      }
+    }
   }
 }
 
 // A commit ends a recovery, and a takeover abandons it.
 void LivenessChecker::OnDecision(const wire::Decision& /*decision*/, bool /*is_late*/) {
   is_recovering_ = false;
-  replayed_version_ = 0;
 }
 
 void LivenessChecker::SendProbe() {

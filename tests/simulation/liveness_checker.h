@@ -1,17 +1,20 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <set>
 #include <string_view>
 #include <vector>
 
+#include "runtime/identifiers.h"
 #include "tests/simulation/simulation.h"
 
 namespace neurocut::simulation {
 
 // Probes every gateway with scores, batches and status requests, and checks that
-//   1. enough gateways score and train from 5 s after each fault on, not counting the time of a
-//      recovery, and
+//   1. enough gateways score and train from 5 s after each fault on, not counting the time to
+//      load a checkpoint and to replay each logged row once, and
 //   2. a gateway that serves no score says so in its status.
 class LivenessChecker final : private Observer {
  public:
@@ -29,7 +32,7 @@ class LivenessChecker final : private Observer {
   struct Probe {
     TimePoint time;
     bool is_recovering = false;
-    bool is_replaying = false;  // A recovery has replayed a step since the previous probe.
+    bool is_replaying = false;  // A recovery has replayed a new row since the previous probe.
     // For each gateway.
     std::vector<bool> is_served;
     std::vector<bool> can_score;   // By its status.
@@ -53,7 +56,9 @@ class LivenessChecker final : private Observer {
   std::vector<std::shared_ptr<Probe>> probes_;  // Replies may outlive this object.
   bool is_recovering_ = false;
   bool is_replaying_ = false;
-  uint64_t replayed_version_ = 0;  // The highest since the last commit or takeover.
+  // The row indices since the last fault, by the segment and the position of their batch.
+  std::map<std::pair<runtime::SegmentKey, uint32_t>, std::set<uint32_t>> replayed_rows_;
+  size_t past_fault_count_ = 0;  // At the last replayed pass.
 };
 
 }  // namespace neurocut::simulation

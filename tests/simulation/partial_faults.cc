@@ -1,6 +1,7 @@
 #include "tests/simulation/partial_faults.h"
 
 #include <algorithm>
+#include <set>
 
 #include "runtime/identifiers.h"
 #include "tests/simulation/liveness_checker.h"
@@ -59,7 +60,7 @@ class PartialFaults {
     AddHealthyNodes(gateways, gateway_count_);
     AddHealthyNodes(topology_.ListControllers(), topology_.majority());
     for (uint32_t index = 0; index < topology_.partition_count; ++index) {
-      AddHealthyNodes(checkpoint_replicas.ListGroupMembers(topology_, PartitionId(index)), 1);
+      AddHealthyServer(PartitionId(index), checkpoint_replicas);
     }
   }
 
@@ -73,13 +74,36 @@ class PartialFaults {
 
  private:
   void AddHealthyNodes(std::vector<NodeId> candidates, size_t count) {
-    scheduler_.Expect(candidates.size() >= count, "a group has no copy of the newest checkpoint");
-    for (; count != 0 && !candidates.empty(); --count) {
+    for (; count != 0; --count) {
       const NodeId node = scheduler_.DrawElement(candidates);
       std::erase(candidates, node);
       healthy_nodes_.Insert(node);
       scheduler_.Trace("fault: {} stays healthy", topology_.GetName(node));
     }
+  }
+
+  // A server that writes no checkpoints must still reach a copy of one (docs/failures.md).
+  void AddHealthyServer(PartitionId partition, const runtime::ServerSet& checkpoint_replicas) {
+    const NodeId server = scheduler_.DrawElement(topology_.ListGroupMembers(partition));
+    AddHealthyNodes({server}, 1);
+    if (checkpoint_replicas.Contains(server)) return;
+    const std::vector<NodeId> replicas = checkpoint_replicas.ListGroupMembers(topology_, partition);
+    scheduler_.Expect(!replicas.empty(), "a group has no copy of the newest checkpoint");
+    if (replicas.empty()) return;
+    const NodeId source = scheduler_.DrawElement(replicas);
+    scheduler_.Trace("fault: {} keeps its disk and its link to {}", topology_.GetName(source),
+                     topology_.GetName(server));
+    checkpoint_sources_.Insert(source);
+    spared_links_.insert(std::minmax(source, server));
+    // See KnownIssueTest.ServerCopiesNothingFromPeersThatNoControllerReaches.
+    for (const NodeId controller : topology_.ListControllers()) {
+      if (healthy_nodes_.Contains(controller))
+        spared_links_.insert(std::minmax(source, controller));
+    }
+  }
+
+  bool MayBreakLink(NodeId node, NodeId peer) const {
+    return peer != node && !spared_links_.contains(std::minmax(node, peer));
   }
 
   std::vector<NodeId> DrawFaultyNodes() {
@@ -111,7 +135,7 @@ class PartialFaults {
       std::vector<NodeId> receivers;
       std::vector<NodeId> senders;
       for (const NodeId peer : cluster_.ListNodes()) {
-        if (peer == node || !random_.DrawBool(probability)) continue;
+        if (!MayBreakLink(node, peer) || !random_.DrawBool(probability)) continue;
         const uint64_t direction = random_.DrawBelow(3);
         if (direction != 1) receivers.push_back(peer);
         if (direction != 0) senders.push_back(peer);
@@ -126,6 +150,7 @@ class PartialFaults {
 
   void HangDisks() {
     for (const NodeId node : DrawFaultyNodes()) {
+      if (checkpoint_sources_.Contains(node)) continue;
       scheduler_.Trace("fault: the disk of {} hangs", topology_.GetName(node));
       Machine& machine = cluster_.GetMachine(node);
       machine.write_resume_time = end_time_;
@@ -144,7 +169,8 @@ class PartialFaults {
       }
       const Duration delay =
           std::min(scheduler_.DrawDuration(10s, 2 * kFaultDuration), end_time_ - scheduler_.now());
-      const std::vector<NodeId> peers = DrawFaultyNodes();
+      std::vector<NodeId> peers = DrawFaultyNodes();
+      std::erase_if(peers, [&](NodeId peer) { return !MayBreakLink(node, peer); });
       scheduler_.Trace("fault: the links of {} to {} open after {:.1f} s", topology_.GetName(node),
                        runtime::DescribeNodes(topology_, peers), ToSeconds(delay));
       cluster_.network().AddCut({node}, peers, CutKind::kDelay, delay);
@@ -167,7 +193,9 @@ class PartialFaults {
   const TimePoint end_time_;
   const uint32_t gateway_count_;
   LivenessChecker checker_;
-  runtime::ServerSet healthy_nodes_;  // Their disks, and the links between them, keep working.
+  runtime::ServerSet healthy_nodes_;       // Their disks, and the links between them, keep working.
+  runtime::ServerSet checkpoint_sources_;  // Their disks keep working.
+  std::set<std::pair<NodeId, NodeId>> spared_links_;  // Each with the lower id first.
 };
 
 }  // namespace

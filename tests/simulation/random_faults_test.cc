@@ -63,6 +63,23 @@ TEST(RandomFaultsTest, FixedSeedsWithSequenceRangesKeepThePromises) {
   }
 }
 
+// Only safety is guaranteed under lasting stalls; see LastingNoiseTest.
+TEST(RandomFaultsTest, FixedSeedsWithLastingNoiseAreSafeAndRarelyMissLiveness) {
+  constexpr size_t kMaxLivenessFailureCount = 2;
+  std::vector<std::string> failures(20);
+  ThreadPool(CountAvailableCores()).RunTasks(failures.size(), [&](size_t index, size_t /*thread*/) {
+    failures[index] = RunSeed(index + 1, {.noise = NoiseExtent::kAlways}).failure;
+  });
+  for (size_t index = 0; index < failures.size(); ++index) {
+    const std::string& failure = failures[index];
+    EXPECT_TRUE(failure.empty() || failure.contains("no liveness") ||
+                failure.contains("no progress"))
+        << "simulate --noise always --seed " << index + 1 << ": " << failure;
+  }
+  EXPECT_LE(failures.size() - std::ranges::count(failures, ""), kMaxLivenessFailureCount)
+      << testing::PrintToString(failures);
+}
+
 TEST(RandomFaultsTest, ThousandServersKeepThePromises) {
   EXPECT_EQ(RunSeed(1, {.shape = std::pair(100, 10), .has_partial_faults = false}).failure, "");
 }
