@@ -105,8 +105,13 @@ Status WriteRoleFiles(const ClusterConfig& config, const fs::path& directory,
   }
   for (const NodeConfig& node : config.ListPresentNodes()) {
     if (node.role != only_role.value_or(node.role)) continue;
-    RETURN_IF_ERROR(WriteRoleCredentials(authority, node.role,
-                                         GetCredentialsDirectory(config, directory, node)));
+    const fs::path credentials = GetCredentialsDirectory(config, directory, node);
+    RETURN_IF_ERROR(WriteRoleCredentials(authority, node.role, credentials));
+    // A removed gateway may have left plain tokens, and a copy to the host deletes no file.
+    if (!only_role && node.role != runtime::Role::kGateway && !IsLocalCluster(config, directory) &&
+        PathExists(credentials / kAdminTokenFileName)) {
+      RETURN_IF_ERROR(WriteRoleCredentials(authority, runtime::Role::kGateway, credentials));
+    }
   }
   return OkStatus();
 }

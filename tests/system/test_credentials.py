@@ -122,6 +122,16 @@ def test_invalid_token_is_not_distributed(create_machines):
     assert {path.read_text() for path in copies} == {f"sha256:{token_hash}\n"}
 
 
+def test_plain_tokens_of_a_removed_gateway_are_overwritten(create_machines):
+    cluster = create_machines()
+    [host] = set(cluster.list_hosts()) - set(cluster.list_hosts("gateway"))
+    directory = cluster.output_directory / "hosts" / host / "credentials"
+    for path in cluster.client_directory.glob("*.token"):
+        shutil.copy(path, directory)  # What an earlier release left there.
+    run_neurocut("credentials", cluster.output_directory)
+    assert [path.read_text()[:7] for path in directory.glob("*.token")] == ["sha256:"] * 4
+
+
 def test_files_of_a_gateway_host_grant_no_right(create_machines):
     cluster = create_machines()
     cluster.start()
