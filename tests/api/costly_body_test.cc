@@ -132,5 +132,23 @@ TEST(BackgroundParserTest, JobOvertakesAFarCostlierOne) {
   }
 }
 
+// An open bug, so this asserts the violation. Each job stands for another connection's body.
+TEST(BackgroundParserTest, KnownIssueJobWaitsForOneOfTheSameCost) {
+  std::promise<void> second_job_done;
+  const std::future<void> second_job = second_job_done.get_future();
+  std::promise<bool> was_overtaken;
+  BackgroundParser parser(MakeOptionsWithCrosses(), nullptr);
+  std::future<bool> result = was_overtaken.get_future();
+  parser.SubmitJob([&](BodyParser&, size_t /*max_work*/) {
+    was_overtaken.set_value(second_job.wait_for(200ms) == std::future_status::ready);
+    return true;
+  });
+  parser.SubmitJob([&](BodyParser&, size_t /*max_work*/) {
+    second_job_done.set_value();
+    return true;
+  });
+  EXPECT_FALSE(result.get());
+}
+
 }  // namespace
 }  // namespace neurocut::api

@@ -168,7 +168,13 @@ class Simulation {
     if (empties_disk) remaining.front()->disk.Clear();
     for (const bool has_option : {false, true}) {
       for (Machine* machine : remaining) Restart(*machine);
-      for (int tick = 0; tick < 1000; ++tick) RunTick();
+      // The others have 5 s to return.
+      const TimePoint earliest_start_time = now_ + 5s;
+      for (int tick = 0; tick < 1000; ++tick) {
+        RunTick();
+        if (now_ < earliest_start_time && remaining.back()->gate->report().is_serving())
+          return false;
+      }
       for (const Machine* machine : remaining) {
         if (machine->gate->report().is_serving() != has_option) return false;
       }

@@ -55,3 +55,22 @@ def test_gateway_whose_clock_was_frozen_serves_no_stale_version(
                 response.status_code != 200 or response.body["version"] >= later_version,
                 f"{FREEZE_SECONDS} s after version {later_version}, a score got {response.text}",
             )
+
+
+def test_first_batch_is_learned_like_a_later_one(start_cluster):
+    """Only the terminal t0 has frauds. The earlier batch of 100 rows has no field and no effect."""
+    rows = [{"terminal": f"t{index % 20}"} for index in range(4000)]
+    labels = [int(row["terminal"] == "t0") for row in rows]
+    empty_batch = {"transactions": [{}] * 100, "labels": labels[:100]}
+    logit_gaps = []
+    for earlier_batches in ([], [empty_batch]):
+        gateway = start_cluster().get_gateway()
+        for sequence, batch in enumerate(
+            [*earlier_batches, {"transactions": rows, "labels": labels}]
+        ):
+            gateway.train_batch({"producer_id": "ledger", "sequence": sequence} | batch)
+        fraud_logit, good_logit = gateway.score_rows(rows[:2])["logits"]
+        logit_gaps.append(fraud_logit - good_logit)
+    first_gap, later_gap = logit_gaps
+    assert later_gap > 0.1
+    check_promise(first_gap > later_gap / 2, f"the logits differ by {first_gap}, not {later_gap}")

@@ -34,6 +34,20 @@ TEST(ExportTest, OverlappingExportsKeepTheirVersionsAfterTheStepsAreDropped) {
   });
 }
 
+TEST(ExportTest, LeaseEndsNinetySecondsAfterTheLastRequest) {
+  const auto run_scenario = [](Simulation& run) {
+    const wire::ExportReply first = CallExport(run, {}).value();
+    const wire::ExportReply second = CallExport(run, {}).value();
+    run.scheduler.RunFor(5s);
+    run.clients.set_producing(false);
+    run.scheduler.RunFor(80s);
+    ExpectExportedVersion(run, first);
+    run.scheduler.RunFor(7s);
+    EXPECT_TRUE(absl::IsNotFound(ReadExportDigest(run, second).status()));
+  };
+  RunScenario({.partition_count = 1}, run_scenario, /*default_seed_count=*/1);
+}
+
 TEST(ExportTest, ContinuesOnTheLastReplicaAndGateway) {
   RunScenario({}, [](Simulation& run) {
     const runtime::Topology& topology = run.cluster.topology();

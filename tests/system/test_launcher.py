@@ -1,6 +1,7 @@
 """`neurocut up` and `neurocut down`."""
 
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -44,6 +45,8 @@ def test_killed_node_is_restarted(start_cluster, name):
     gateway.train_batch(make_batch(1))
     gateway.wait_until_healthy()
     assert gateway.get_status()["applied_rows"] == 100
+    log = (cluster.directory / "logs/supervisor.log").read_text()
+    assert re.search(rf"{name} ended on signal 9 .*restarting it in 0.0 s", log)
 
 
 def test_down_ends_paused_processes(start_cluster):
@@ -121,9 +124,11 @@ def test_start_fails_with_the_log_of_a_failing_node(start_cluster):
     cluster = start_cluster(servers=1)
     cluster.stop()
     (cluster.directory / "nodes/server-0/identity").write_text("format_version = 99\n")
-    error_output = get_error_output("up", data_dir=cluster.directory, detach=True)
-    assert "server-0 keeps failing" in error_output
-    assert "format_version = 99" in error_output
+    result = run_neurocut("up", data_dir=cluster.directory, detach=True, check=False)
+    assert result.returncode == 1
+    assert "server-0 keeps failing" in result.stderr
+    assert "format_version = 99" in result.stderr
+    assert re.findall(r"server-0 .*restarting it in (\S+) s", result.stdout)[:2] == ["0.2", "0.4"]
     assert not (cluster.directory / "nodes.json").exists()
 
 

@@ -150,9 +150,20 @@ def test_status_page_works_on_a_secured_cluster(browser, start_cluster):
     with cluster.pause_node("server-1"):
         wait_for_text("#problems .down", "server-1")
 
+    status = gateway.get_status()
     assert browser.current_url == gateway.url + "/"
+    assert browser.get_cookies() == []
     assert browser.execute_script("return localStorage.length + sessionStorage.length") == 0
     # Script errors and violations of the content security policy appear here.
     assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
     cluster.stop()
     wait_for_text("#headline", "No status")
+
+    # The charts keep the samples of the last 5 minutes.
+    script = """
+        const ages = [301_000, 299_000];
+        samples.splice(0, Infinity, ...ages.map((age) => ({time: performance.now() - age})));
+        addSample(arguments[0]);
+        return samples.length;
+    """
+    assert browser.execute_script(script, status) == 2

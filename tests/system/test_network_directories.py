@@ -76,6 +76,24 @@ def test_cluster_serves_trains_and_recovers_without_the_original(start_cluster, 
     assert fetch_logits(cluster) == logits
 
 
+def test_export_keeps_the_neuron_ids_of_an_import(start_cluster, network, tmp_path):
+    def list_edges(directory):
+        edges = []
+        for path in directory.glob("part-*.safetensors"):
+            data = path.read_bytes()
+            offset = 8 + int.from_bytes(data[:8], "little")
+            header, body = json.loads(data[8:offset]), memoryview(data)[offset:]
+            names = [f"connection_{name}" for name in ("source", "target", "weight")]
+            if names[0] in header:
+                columns = [body[slice(*header[name]["data_offsets"])].cast("I") for name in names]
+                edges += zip(*columns, strict=True)
+        return sorted(edges)
+
+    start_cluster(model=network, servers=3, replicas=1).run_client("export", tmp_path / "export")
+    assert len(list_edges(network)) == 4 * WIDTH * LAYER_FILE_COUNT
+    assert list_edges(tmp_path / "export") == list_edges(network)
+
+
 def test_history_of_a_directory_with_features_is_verified(start_cluster, network):
     model_file = network / "model.toml"
     model_file.write_text('[features]\ncategorical = ["a", "b", "c"]\n' + model_file.read_text())

@@ -76,6 +76,37 @@ TEST_F(BatchQueueTest, OnlyABurstMayExceedMaxWaitingRows) {
   EXPECT_EQ(FillQueue(), 20'000);
 }
 
+TEST_F(BatchQueueTest, ProducerOfAFailingBatchIsRefusedForTenSeconds) {
+  const auto take_batches = [this] {
+    for (const char* producer_id : {"failing", "other"}) SubmitBatch(producer_id, 0, 1);
+    return queue_.TakeBatches(kMaxWaitingRows);
+  };
+  SubmitBatch("failing", 0, 1);
+  queue_.ReturnBatches(queue_.TakeBatches(kMaxWaitingRows));
+  queue_.BisectFailedBatches(1, "the servers have failed");
+  queue_.AssignAnswers(Version(1));
+  environment_.AdvanceTime(9900ms);
+  const std::vector<LoggedBatch> batches = take_batches();
+  EXPECT_EQ(CountBatches(batches, "failing"), 0);
+  EXPECT_EQ(CountBatches(batches, "other"), 1);
+  environment_.AdvanceTime(200ms);
+  EXPECT_EQ(CountBatches(take_batches(), "failing"), 1);
+}
+
+TEST_F(BatchQueueTest, ProducerOfARejectedBatchHasOneBatchInEachStepForTenSeconds) {
+  SubmitBatch("costly", 0, 1);
+  LoggedBatch rejected_batch = queue_.TakeBatches(kMaxWaitingRows).at(0);
+  rejected_batch.rejection = "a row exceeds the work limit";
+  queue_.AssignAnswers(Version(1));
+  queue_.AnswerBatch(rejected_batch);
+  environment_.AdvanceTime(9900ms);
+  for (int index = 0; index < 6; ++index) SubmitBatch("costly", 0, 1);
+  EXPECT_EQ(queue_.waiting_row_count(), 4);
+  EXPECT_EQ(queue_.TakeBatches(kMaxWaitingRows).size(), 1);
+  environment_.AdvanceTime(200ms);
+  EXPECT_EQ(queue_.TakeBatches(kMaxWaitingRows).size(), 3);
+}
+
 TEST_F(BatchQueueTest, AnswersNameTheLastRollbackOnlyFromACurrentTable) {
   for (const Version version : {applied_batch_table_.version(), Version(1)}) {
     SubmitSingleRowBatches(1, kMaxWaitingRows);

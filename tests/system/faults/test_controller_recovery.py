@@ -390,6 +390,20 @@ def test_end_of_a_cut_resets_the_connections_of_etcd(create_scenario):
     check_training(cluster)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see docs/known-issues.md")
+def test_end_of_a_cut_resets_the_connections_of_etcd_without_pidfd_getfd(create_scenario):
+    cluster = start_cluster_of(create_scenario, NamespaceCluster, 3)
+    cluster.kill_nodes("controller-1")
+    names, text = ["controller-0", "controller-2"], "connections that were in TCP backoff"
+    with inject_into_calls(cluster, names, "pidfd_getfd:error=EPERM"):
+        earlier_count = cluster.count_log_lines(text)
+        with break_link(cluster, *names):
+            time.sleep(7)
+        time.sleep(5)
+    if cluster.count_log_lines(text) == earlier_count:
+        raise TimeoutError("no connection was reset within 5 s of the end of the cut")
+
+
 def test_commits_go_on_when_every_fsync_becomes_slow(create_scenario):
     """A cold start on such disks takes over 30 s."""
     cluster = start_cluster_of(create_scenario, FaultCluster, 3)

@@ -215,6 +215,25 @@ TEST(ModelDraftTest, KeysWithObjectsOrArraysAreLeftOutWithAWarning) {
   EXPECT_THAT(draft.toml_text, HasSubstr("# \"card\","));
 }
 
+// In positive rows all 14 fields tend to be equal, so each of their 91 pairs interacts.
+TEST(ModelDraftTest, WritesAtMost64Crosses) {
+  constexpr int kFieldCount = 14;
+  Random random(1);
+  std::string text;
+  for (int field = 0; field < kFieldCount; ++field) text += fmt::format("f{},", field);
+  text += "y\n";
+  for (int index = 0; index < 4000; ++index) {
+    const bool is_positive = random.DrawBool(0.5);
+    const uint64_t common_value = random.DrawBelow(4);
+    for (int field = 0; field < kFieldCount; ++field) {
+      const bool is_common = is_positive && random.DrawBool(0.6);
+      text += fmt::format("v{},", is_common ? common_value : random.DrawBelow(4));
+    }
+    text += fmt::format("{:d}\n", is_positive);
+  }
+  EXPECT_EQ(GetFeatures(DraftFromText(text).value()).crosses.size(), 64);
+}
+
 TEST(ModelDraftTest, WeighsFieldsByTheirEffectAndCrossesThoseThatInteract) {
   size_t false_cross_count = 0;
   for (uint64_t seed = 0; seed < 10; ++seed) {
