@@ -1,5 +1,6 @@
-// The documented results of memory errors that no check can see (docs/failures.md, Fault model).
-// BitFlipTest shows the same situations with errors that the line checksums detect.
+// Memory errors that no check can see. These are open bugs (docs/known-issues.md), so each test
+// asserts the violation. BitFlipTest shows the same situations with errors that the line checksums
+// detect.
 #include <ranges>
 
 #include "tests/simulation/unchecked_run.h"
