@@ -16,4 +16,5 @@
   on a healthy source for a minute, and `StateSourceTest.ReleasesTheVersionOfAReaderThatStaysSilent` failed. It was not kept: a server with such pauses would leave the view at the next one.
 - **Fixed later.** The reader asks for a longer lease only after a copy has failed to bring it into the view: 3 s more, then 9 s, and so on up to 381 s, within the source's spare memory.
   A reader that dies during its first copy therefore holds no more than before (`ServerThatIsPausedAfterEverySnapshotRejoinsWithALongerLease`).
+- **Changed again**, since that doubling [also applied to slow readers](bug-slow-peer-doubles-its-lease.md).
 - **Cost.** Two small messages a second during the digest. No real server has been seen to exceed the allowance.

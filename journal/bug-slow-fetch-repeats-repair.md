@@ -10,5 +10,7 @@ Found by a model testing node changes.
 - **Test.** `test_repair_waits_for_a_server_that_fetches_files` hides the source's file instead of limiting the bandwidth, so load cannot hide the bug, and CI runs it.
 - **Cost.** A server whose group cannot deliver the files delays further moves into that group, which could not get them either. Controllers of 622ba7d2 ignore the notice.
 
-**An open regression.** A model testing this fix found that the notice is also sent while no chunk arrives. So a server that cannot reach its source never counts as lost, and its group gets no other (`test_stalled_fetch_does_not_block_the_repair`).
-The notice should need a recent chunk. The fix stays meanwhile, since the old bug moved one healthy server after another without any further fault.
+**A regression, now fixed.** A model testing this fix found that the notice was also sent while nothing arrived. So a server that could not reach its source never counted as lost, and its group got no other.
+The fetcher now pings its group every second, and sends the notice only after a reply or a chunk (`test_stalled_fetch_does_not_block_the_repair`, manual).
+Requiring a chunk was rejected: a source with a slow or unreadable disk would again get one server after another moved, though none could fetch from it.
+A source that is cut off from all donors still gets them moved in turn, one for each repair delay, as long as their groups can spare one.

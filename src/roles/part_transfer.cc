@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <utility>
 
 #include "base/replace_file.h"
 #include "model/directory/destination_file.h"
@@ -78,6 +79,7 @@ PartFetcher::PartFetcher(runtime::Environment& environment, fs::path model,
 }
 
 void PartFetcher::HandleMessage(NodeId /*sender*/, wire::Envelope& message) {
+  has_heard_source_ |= message.has_part_reply() || message.has_ping_reply();
   if (!message.has_part_reply() || is_writing_ ||
       message.part_reply().request().SerializeAsString() != request_.SerializeAsString()) {
     return;
@@ -108,6 +110,13 @@ void PartFetcher::HandleWritten(const Status& status, uint64_t byte_count, bool 
   if (is_last) request_.set_is_destination_file(true);
 }
 
+std::vector<NodeId> PartFetcher::ListSources() const {
+  std::vector<NodeId> sources =
+      environment_.topology().ListGroupMembers(PartitionId(request_.partition()));
+  std::erase(sources, environment_.self());
+  return sources;
+}
+
 void PartFetcher::SendRequest() {
   const TimePoint now = environment_.GetTime();
   if (deadline_) {
@@ -116,9 +125,7 @@ void PartFetcher::SendRequest() {
     first_request_time_ = now;
   }
   deadline_ = now + timeout_;
-  std::vector<NodeId> sources =
-      environment_.topology().ListGroupMembers(PartitionId(request_.partition()));
-  std::erase(sources, environment_.self());
+  const std::vector<NodeId> sources = ListSources();
   wire::Envelope message;
   *message.mutable_part_request() = request_;
   if (!sources.empty()) environment_.Send(sources[source_index_ % sources.size()], message);
@@ -130,8 +137,12 @@ TimePoint PartFetcher::Advance() {
   if (now >= next_notice_time_) {
     next_notice_time_ = now + environment_.tuning().GetReplyTimeout();
     wire::Envelope message;
-    message.mutable_fetch_notice();
-    environment_.Multicast(environment_.topology().ListControllers(), message);
+    message.mutable_ping();
+    environment_.Multicast(ListSources(), message);
+    if (std::exchange(has_heard_source_, false)) {
+      message.mutable_fetch_notice();
+      environment_.Multicast(environment_.topology().ListControllers(), message);
+    }
   }
   if (!deadline_ || now >= *deadline_) SendRequest();
   return std::min(*deadline_, next_notice_time_);

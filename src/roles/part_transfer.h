@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/files.h"
 #include "runtime/environment.h"
@@ -21,7 +22,8 @@ void AnswerPartRequest(runtime::Environment& environment, const std::filesystem:
 
 // Writes the files of the node's partition into the directory `model`, each atomically. It asks
 // the members of its group in turn until one answers, and halts the node if a write fails. Except
-// during a write, which may hang, it tells the controllers that it runs.
+// during a write, which may hang, it tells the controllers that it runs, provided that a member
+// answers. Without a link to any it counts as lost, so that a repair moves another server.
 class PartFetcher final : public runtime::Node {
  public:
   // `environment` must outlive this object.
@@ -34,6 +36,7 @@ class PartFetcher final : public runtime::Node {
 
  private:
   void HandleWritten(const Status& status, uint64_t byte_count, bool is_last);
+  std::vector<NodeId> ListSources() const;
   void SendRequest();
 
   runtime::Environment& environment_;
@@ -45,6 +48,7 @@ class PartFetcher final : public runtime::Node {
   TimePoint first_request_time_;       // For the present chunk.
   Duration timeout_ = environment_.tuning().GetReplyTimeout();
   TimePoint next_notice_time_ = kDistantPast;
+  bool has_heard_source_ = false;  // Since the last notice.
   bool is_writing_ = false;
   std::optional<RandomAccessFile> file_;  // Only the disk job uses it.
 };

@@ -30,9 +30,14 @@ bool StateSource::RenewDeltaLease(NodeId reader, const wire::StateId& after) {
   if (!state) return false;
   const Duration retention = environment_.tuning().storage.state_retention_duration;
   const Duration lag = replica_.GetLag(*state);
-  const Duration min_lag = std::min(lag, leases_[reader].min_lag);
-  const Duration extension = state == replica_.newest() ? Duration() : leases_[reader].extension;
-  if (lag - min_lag > retention + extension || ExceedsMemoryLimit(*state)) {
+  const Lease& lease = leases_[reader];
+  // The extension covers one pause. A reader that is merely slow must not fall further behind.
+  const bool has_used_extension =
+      lease.extension != Duration() && environment_.GetTime() > lease.expiry_time;
+  const Duration min_lag = has_used_extension ? lag : std::min(lag, lease.min_lag);
+  const Duration extension =
+      has_used_extension || state == replica_.newest() ? Duration() : lease.extension;
+  if (lag - min_lag > retention || ExceedsMemoryLimit(*state)) {
     leases_.erase(reader);
     return false;
   }

@@ -9,7 +9,7 @@ namespace {
 
 // Restoring a chunk takes about 0.2 ms.
 constexpr size_t kChunksPerThread = 4;
-constexpr int kMaxLeaseDoublingCount = 7;
+constexpr Duration kMaxLeaseExtension = 6min;
 
 }  // namespace
 
@@ -50,7 +50,7 @@ void Synchronizer::HandleDesiredState(const wire::DesiredState& desired_state) {
     ObserveCommittedVersion(Version(desired_state.state().version()));
   }
   if (replica_.FindCommitted(desired_state.state())) has_been_current_ = true;
-  if (has_been_current_ && desired_state.sync().is_in_view()) peer_transfer_count_ = 0;
+  if (has_been_current_ && desired_state.sync().is_in_view()) lease_extension_.reset();
 }
 
 void Synchronizer::ReviewTransfer(const wire::SyncPlan& plan) {
@@ -86,7 +86,18 @@ bool Synchronizer::IsLagging() const {
   return IsInView() && IsBehindView() && has_been_current_ && !fetcher_.has_failed() && !transfer_;
 }
 
+// A replica that is merely too slow gets no extension. It would fall further behind, and its
+// sources would keep all those steps in memory.
+void Synchronizer::ExtendLeaseAfterPause() {
+  const TimePoint now = environment_.GetTime();
+  const Duration pause = now - std::exchange(last_advance_time_, now);
+  if (lease_extension_ && 2 * pause > environment_.tuning().storage.state_retention_duration) {
+    lease_extension_ = std::clamp(2 * pause, *lease_extension_, kMaxLeaseExtension);
+  }
+}
+
 TimePoint Synchronizer::Advance() {
+  ExtendLeaseAfterPause();
   if (is_job_running_) return RenewLease();
   if (export_scanner_) {
     if (!exports_.SaveTrainedValues(*unfinished_partition_, *export_scanner_)) {
@@ -291,9 +302,7 @@ void Synchronizer::StartPeerTransfer() {
         sources[static_cast<int>((source_rotation_ + offset) % sources.size())]);
   }
   if (desired_state_->sync().is_restoring()) options.state = desired_state_->state();
-  // A pause may have outlasted the lease of each earlier transfer.
-  options.lease_extension = environment_.tuning().storage.state_retention_duration *
-                            ((1 << std::min(peer_transfer_count_, kMaxLeaseDoublingCount)) - 1);
+  options.lease_extension = lease_extension_.value_or(Duration());
   StartTransfer(std::move(options));
 }
 
@@ -316,7 +325,7 @@ void Synchronizer::HandleStateTransferReply(wire::StateTransferReply& reply) {
   const bool had_started = transfer_->has_started();
   transfer_->HandleReply(reply);
   if (had_started || !transfer_->has_started()) return;
-  if (!transfer_->reads_checkpoint()) ++peer_transfer_count_;
+  if (!transfer_->reads_checkpoint() && !lease_extension_) lease_extension_ = Duration();
   PrepareOverwrite();
 }
 

@@ -72,6 +72,7 @@ class Synchronizer {
   void ChooseTransfer();
   // Loads the newest own checkpoint, and then the own delta log, for a partial replay.
   void ResumeFromOwnFiles();
+  void ExtendLeaseAfterPause();
   bool HasLocalCheckpoint(const wire::StateId& state) const;
   bool IsInView() const { return desired_state_ && desired_state_->sync().is_in_view(); }
   bool IsBehindView() const;
@@ -126,8 +127,11 @@ class Synchronizer {
   std::optional<ResumeProbe> probe_;  // Until its result, or the end of the load that it confirms.
   // Whether the open replica has been up to date. A restarted server is not merely lagging.
   bool has_been_current_ = false;
-  int peer_transfer_count_ = 0;  // Those that have started since the replica was last up to date.
-  Version committed_version_;    // The newest that the view is known to hold.
+  // For the next transfer. Set from the first transfer from a peer until the replica is in the
+  // view.
+  std::optional<Duration> lease_extension_;
+  TimePoint last_advance_time_ = environment_.GetTime();
+  Version committed_version_;  // The newest that the view is known to hold.
   uint64_t source_rotation_;
   // After a failed transfer, the next one waits until then.
   TimePoint retry_time_ = kDistantPast;

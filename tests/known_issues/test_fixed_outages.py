@@ -8,10 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.namespaces import NamespaceCluster
+from harness.processes import wait_until
 from harness.workload import make_batch
 from known_issue import check_promise, is_scoring, poll_condition
 
 pytestmark = pytest.mark.manual
+
+REPAIR_TIMEOUT_SECONDS = 45
 
 
 def test_broken_link_between_servers_does_not_flood_the_log(configure_cluster, resources):
@@ -81,3 +84,81 @@ def test_scores_return_soon_after_a_cut_between_the_last_two_controllers(configu
             poll_condition(lambda: is_scoring(gateway), 5),
             f"no score within 5 s after a cut of {cut_seconds} s",
         )
+
+
+@pytest.mark.parametrize("is_link_broken", [False, True])
+def test_stalled_fetch_does_not_block_the_repair(
+    start_cluster, configure_cluster, tmp_path, is_link_broken
+):
+    origin = start_cluster()
+    origin.run_client("export", tmp_path / "network")
+    origin.stop()
+    cluster = configure_cluster(
+        NamespaceCluster, model=tmp_path / "network", partitions=3, replicas=4, repair_delay_ms=2000
+    )
+    cluster.start()
+    *lost_names, source_name = cluster.list_group(0)
+
+    def list_servers(state):
+        nodes = cluster.fetch_report()["nodes"]
+        return [node for node in nodes if (node["role"], node["state"]) == ("server", state)]
+
+    def has_moved_server():
+        nodes = (node for node in list_servers("active") if node["partition"] == 0)
+        return any(node["name"] not in cluster.list_group(0) for node in nodes)
+
+    cluster.kill_nodes(*lost_names)
+    moved_name = wait_until(lambda: list_servers("moving"), "a server moves")[0]["name"]
+    blocked_senders = {moved_name: [source_name], source_name: [moved_name]}
+    with cluster.drop_packets(blocked_senders if is_link_broken else {}):
+        check_promise(
+            poll_condition(has_moved_server, REPAIR_TIMEOUT_SECONDS),
+            f"partition 0 has one running server after {REPAIR_TIMEOUT_SECONDS} s",
+        )
+
+
+def test_replay_after_a_memory_error_waits_for_the_fallback(configure_cluster):
+    cluster = configure_cluster(replicas=3, checkpoint_interval_ms=3000)
+    cluster.start()
+    gateway = cluster.get_gateway()
+    sequences = itertools.count()
+
+    def create_checkpoint():
+        gateway.train_batch(make_batch(next(sequences)))
+        return cluster.wait_for_checkpoint()
+
+    for _ in range(3):
+        create_checkpoint()
+    # The fallback stays for 10 checkpoint intervals after the end of server-2.
+    cluster.kill_nodes("server-2")
+    unscrubbed_version = create_checkpoint()
+    create_checkpoint()
+    cluster.kill_nodes("server-1")
+    cluster.wipe_disk("server-1")
+    cluster.start_nodes("server-1")
+    newest_version = create_checkpoint()
+    directory = cluster.get_data_directory("server-1") / "checkpoints"
+
+    def find_fallback_copies():
+        paths = directory.glob("checkpoint-*[0-9]")
+        return [path for path in paths if int(path.name.split("-")[-1]) < unscrubbed_version]
+
+    wait_until(find_fallback_copies, "server-1 has a copy of the fallback")
+    cluster.kill_nodes("server-0", "server-1")
+    for path in find_fallback_copies():
+        path.unlink()
+    (directory / "unverified-steps").touch()
+    cluster.start_nodes("server-1")
+
+    def count_restores_of_newest_checkpoint():
+        line = f"from the checkpoint at version {newest_version}\n"
+        return sum(cluster.count_log_lines(line, name) for name in cluster.list_names("controller"))
+
+    poll_condition(count_restores_of_newest_checkpoint, 15)
+    assert count_restores_of_newest_checkpoint() == 0
+    status = gateway.get_status()
+    assert status["phase"] in ("blocked", "restoring")
+    assert "--accept-lost-fallback" in status["detail"]
+    cluster.start_nodes("server-0")
+    gateway.train_batch(make_batch(next(sequences)))
+    assert count_restores_of_newest_checkpoint() == 0

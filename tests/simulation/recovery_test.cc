@@ -223,6 +223,38 @@ TEST(RecoveryTest, ServerThatIsPausedAfterEverySnapshotRejoinsWithALongerLease) 
   RunScenario(MakeDeltaLogOptions(0), run_scenario, 1);
 }
 
+// The server gets one step for each request, and at most two a second, so it never catches up.
+TEST(RecoveryTest, SourceKeepsNoMoreStepsForASlowServerAfterEachCopy) {
+  const auto run_scenario = [](Simulation& run) {
+    const NodeId server(2);
+    std::set<uint64_t> transfer_ids;
+    std::map<uint64_t, TimePoint> commit_times;  // By state version.
+    Duration max_lag{};
+    run.cluster.set_interceptor([&](NodeId, NodeId receiver, wire::Envelope& message) {
+      const TimePoint now = run.scheduler.now();
+      commit_times.try_emplace(run.cluster.decision().record().state().version(), now);
+      if (receiver != server) return true;
+      if (message.state_transfer_reply().is_last()) {
+        transfer_ids.insert(message.state_transfer_reply().transfer_id());
+        run.cluster.Pause(server, 500ms);
+      }
+      if (!message.delta_reply().has_state()) return true;
+      wire::DeltaReply& reply = *message.mutable_delta_reply();
+      reply.clear_later_steps();
+      reply.clear_is_newest();
+      max_lag = std::max(max_lag, now - commit_times.lower_bound(reply.after().version())->second);
+      run.cluster.Pause(server, 500ms);
+      return true;
+    });
+    run.cluster.Kill(server, Crash::kPower, 5s);
+    run.scheduler.RunFor(45s);
+    run.cluster.set_interceptor(nullptr);
+    EXPECT_GE(transfer_ids.size(), 3);
+    EXPECT_LT(max_lag, 2 * run.cluster.tuning().storage.state_retention_duration);
+  };
+  RunScenario(MakeDeltaLogOptions(0), run_scenario, 1);
+}
+
 TEST(RecoveryTest, DiskErrorClearsOnAnIdleCluster) {
   RunScenario({.partition_count = 2, .replica_count = 1}, [](Simulation& run) {
     run.clients.set_producing(false);

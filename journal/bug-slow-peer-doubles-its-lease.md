@@ -1,0 +1,22 @@
+# A slow peer made a healthy server keep ever more steps
+
+A regression of [the longer lease](bug-slow-digest-prevents-rejoin.md), found by a model that reran the fault scripts.
+
+- **How it showed.** One of two replicas ran for 10 ms in every 400, beside 1,000 training rows a second. The other grew from 175 to 475 MB in 150 s, and had not levelled.
+- **Cause.** The reader doubled its lease after every copy that did not bring it into the view, whatever the reason, and the source added that extension to the lag that it tolerates. A slow reader thus fell further behind each time.
+- **Fix.** The reader asks for an extension only after its process was paused for over half a lease since its first copy, and for twice that pause. The source lets an extension cover one silence, and never a growing lag.
+- **Test.** `SourceKeepsNoMoreStepsForASlowServerAfterEachCopy`. Without the fix, the source served steps that were 14 s old, against a limit of 6 s. `ServerThatIsPausedAfterEverySnapshotRejoinsWithALongerLease` still passes.
+
+One run each, on a machine that others loaded heavily. The script's limit for the ratio is 1.25.
+
+| Build | First and last sample, MB | Last third / second third |
+|---|---|---|
+| Before the doubling | 176, 402 | 1.01 |
+| With the doubling | 166, 395, still rising at 105 s | 1.16 |
+| Only the reader's change | 171, 687 | 1.57 |
+| Both changes | 163, 358 | 1.01 |
+
+In the third run the machine's load average was about 170, and training stalled for 45 s. Whether the stall or an extension caused its growth was not traced.
+It showed that a slow reader can have such pauses too, which led to the source's change.
+
+**Cost.** A reader that is cut off after every copy, but not paused, gets no extension.
