@@ -15,7 +15,7 @@ nothing about the other trainers. Bad memory could now cause one outage after an
 [Line checksums](bug-bit-flip-wrong-scores.md) now keep a flipped bit in a replica from giving wrong gradients (`BitFlipTest`).
 Not covered after an error that they miss: a corrupt process that ends before its scan finds the error; one that is out of contact for more than 10 checkpoint intervals;
 the loss of both that process and the
-coordinator during the replay; and a fallback without any copy, in whose place the newest checkpoint is used.
+coordinator during the replay; and, [until later](bug-unavailable-fallback-keeps-wrong-gradients.md), a fallback without any copy.
 
 **Tests.** `IntactPeersTest` and `ServerWithRepeatedErrorsStaysOutOfTheViewUntilItRestarts` in `tests/simulation/memory_corruption_test.cc` fail without the fix.
 `OnlyTheCorruptReplicaIsReplaced` required that no recovery ran, which is the defect. It now requires one for each report and no divergence, and still no refused

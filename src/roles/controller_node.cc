@@ -362,8 +362,8 @@ void ControllerNode::UpdateRole() {
   }
   coordinator_.emplace(environment_, settings_, log_, election_, peers_, connectivity_,
                        options_.checkpoint_interval, options_.snapshots,
-                       options_.accepted_omission_version, options_.repair_delay,
-                       options_.max_first_cluster_version);
+                       options_.accepted_omission_version, options_.lost_fallback_version,
+                       options_.repair_delay, options_.max_first_cluster_version);
   const runtime::Topology& topology = environment_.topology();
   std::vector<NodeId> nodes;
   for (const NodeId node : topology.ListNodes()) {

@@ -31,6 +31,9 @@ struct ControllerOptions {
   // A replay after a memory error may omit batches of the steps up to this one, if it cannot
   // compute them.
   Version accepted_omission_version;
+  // If the fallback has this version and is unavailable, such a replay may start at the newest
+  // checkpoint.
+  Version lost_fallback_version;
   // The silence after which another server takes the position of a lost one. 0 means never.
   Duration repair_delay = 5min;
   // For the log's index. Near it, the cluster refuses batches as for a full disk.

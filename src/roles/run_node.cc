@@ -343,6 +343,7 @@ Status RunController(const NodeContext& context) {
        .snapshots = {std::chrono::milliseconds(context.config.snapshot_interval_ms),
                      context.config.snapshot_budget_mb * uint64_t{1'000'000}},
        .accepted_omission_version = Version(context.options.accepted_omission_version),
+       .lost_fallback_version = Version(context.options.lost_fallback_version),
        .repair_delay = std::chrono::milliseconds(context.config.repair_delay_ms),
        .max_log_memory_bytes = GetMaxLogMemoryBytes(context),
        .max_first_cluster_version =

@@ -17,6 +17,7 @@ struct NodeOptions {
   uint32_t thread_count = 0;               // 0 selects the cluster file's value.
   std::string accepted_outage_id;          // See EtcdOptions.
   uint64_t accepted_omission_version = 0;  // See ControllerOptions.
+  uint64_t lost_fallback_version = 0;      // See ControllerOptions.
   // See HistoryOptions.
   std::string accepted_cluster_id;
   std::string kept_cluster_id;

@@ -182,6 +182,7 @@ bool CheckpointPlanner::PrecedesUnverifiedSteps(const wire::StateId& state) cons
 
 bool CheckpointPlanner::AwaitScrub(const wire::StateId& state, const wire::Record& head) {
   if (state.version() <= head.previous_checkpoint().version()) return true;
+  if (head.has_unverified_steps()) return false;  // The server that reported them may be gone.
   // A later coordinator may have verified a server's steps, and committed a correction.
   for (const NodeId server : environment_.topology().servers()) {
     const wire::ServerStatus* status = replicas_.FindStatus(server);

@@ -16,8 +16,8 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
                          replication::Election& election, const replication::PeerTracker& peers,
                          const replication::ConnectivityMonitor& connectivity,
                          Duration checkpoint_interval, SnapshotOptions snapshot_options,
-                         Version accepted_omission_version, Duration repair_delay,
-                         uint32_t max_first_cluster_version)
+                         Version accepted_omission_version, Version lost_fallback_version,
+                         Duration repair_delay, uint32_t max_first_cluster_version)
     : environment_(environment),
       settings_(settings),
       log_(log),
@@ -32,7 +32,8 @@ Coordinator::Coordinator(dataflow::FailureDetector& environment,
       sizer_(environment),
       failure_classifier_(environment),
       checkpoints_(environment, replicas_, checkpoint_interval),
-      recovery_(environment, log, replicas_, connectivity, estimator_, accepted_omission_version),
+      recovery_(environment, log, replicas_, connectivity, estimator_, accepted_omission_version,
+                lost_fallback_version),
       admin_({environment, settings, log, reports_, replicas_, checkpoints_, recovery_, queue_},
              snapshot_options, repair_delay),
       desired_states_(epoch_, environment.topology(), replicas_, roles_, checkpoints_, recovery_,
@@ -190,12 +191,14 @@ TimePoint Coordinator::AdvanceMode() {
     EnterMode<WaitingMode>();
     if (!committer_.MayCommit()) return kDistantFuture;
     step_.Withdraw();
+    checkpoints_.Reset();  // The fallback must not advance, even if that server has restarted.
     committer_.Commit(committer_.MakeNextRecord());
     next_supervision_time_ = kDistantPast;
     return kDistantFuture;
   }
   const bool has_ready_rollback = admin_.FindReadyRollback() != nullptr;
   if (!replicas_.is_every_partition_covered() || recovery_.is_restoring() ||
+      (!recovery_.is_active() && recovery_.NeedsFallback(committer_.head())) ||
       (recovery_.is_rolling_back() && !has_ready_rollback)) {
     EnterMode<WaitingMode>();
     return kDistantFuture;

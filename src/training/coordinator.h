@@ -32,7 +32,8 @@ class Coordinator {
               const replication::PeerTracker& peers,
               const replication::ConnectivityMonitor& connectivity, Duration checkpoint_interval,
               SnapshotOptions snapshot_options, Version accepted_omission_version,
-              Duration repair_delay, uint32_t max_first_cluster_version);
+              Version lost_fallback_version, Duration repair_delay,
+              uint32_t max_first_cluster_version);
 
   Epoch epoch() const { return epoch_; }
   const ReplicaTracker& replicas() const { return replicas_; }

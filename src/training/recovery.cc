@@ -4,7 +4,6 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 #include <utility>
 
@@ -47,6 +46,12 @@ void Recovery::UpdateUnverifiedSteps() {
                      fmt::format("{} has trained with corrupt memory, so the log must be replayed",
                                  topology.GetName(server)));
   }
+}
+
+bool Recovery::NeedsFallback(const wire::Record& head) const {
+  return has_unverified_steps() &&
+         (lost_fallback_version_ == Version() ||
+          lost_fallback_version_ != Version(head.previous_checkpoint().version()));
 }
 
 bool Recovery::Supervise(const wire::Record& head) {
@@ -242,9 +247,12 @@ bool Recovery::StartRestore(const wire::Record& head) {
   std::vector<PartitionId> partitions(environment_.topology().partition_count);
   for (uint32_t index = 0; index < partitions.size(); ++index)
     partitions[index] = PartitionId(index);
-  std::array checkpoints = {head.checkpoint(), head.previous_checkpoint()};
+  const wire::Checkpoint& fallback = head.previous_checkpoint();
+  std::vector checkpoints = {head.checkpoint(), fallback};
   // Only the fallback is known to precede the steps that corrupt memory has affected.
-  if (!unverified_steps_ids_.empty()) std::ranges::reverse(checkpoints);
+  if (has_unverified_steps() || has_partial_replay_diverged_) std::ranges::reverse(checkpoints);
+  const bool needs_fallback = NeedsFallback(head);
+  if (needs_fallback) checkpoints.pop_back();
   UpdateWorkingDiskTimes();
   // Slow disks stall in turn, so those of all partitions may never work at the same time.
   for (const bool accepts_slow_disks : {false, true}) {
@@ -259,6 +267,14 @@ bool Recovery::StartRestore(const wire::Record& head) {
         return true;
       }
     }
+  }
+  if (!needs_fallback) return false;
+  detail_ = fmt::format(
+      "a memory error requires a replay from the fallback, but {}; start a server that has it, or, "
+      "to keep possibly wrong gradients, restart the controllers with --accept-lost-fallback {}",
+      detail_, fallback.version());
+  if (std::exchange(logged_fallback_error_, detail_) != detail_) {
+    environment_.Log(runtime::Severity::kWarning, detail_);
   }
   return false;
 }

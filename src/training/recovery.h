@@ -24,20 +24,24 @@ namespace neurocut::training {
 // result as a new version, the correction. A replay that ends on the checkpoint of a rollback,
 // which has the snapshot's state id, needs one too.
 //
-// A correction that would lack an acknowledged batch waits for an operator to accept that.
+// A correction that would lack an acknowledged batch waits for an operator to accept that. So does
+// a replay after a memory error that cannot start at the fallback.
 class Recovery {
  public:
   // The reference arguments must outlive this object. A correction may omit the batches of the
-  // steps up to `accepted_omission_version`.
+  // steps up to `accepted_omission_version`. The newest checkpoint may replace an unavailable
+  // fallback of `lost_fallback_version`.
   Recovery(runtime::Environment& environment, replication::LogReplica& log,
            ReplicaTracker& replicas, const replication::ConnectivityMonitor& connectivity,
-           const dataflow::WorkEstimator& estimator, Version accepted_omission_version)
+           const dataflow::WorkEstimator& estimator, Version accepted_omission_version,
+           Version lost_fallback_version)
       : environment_(environment),
         log_(log),
         replicas_(replicas),
         connectivity_(connectivity),
         estimator_(estimator),
-        accepted_omission_version_(accepted_omission_version) {}
+        accepted_omission_version_(accepted_omission_version),
+        lost_fallback_version_(lost_fallback_version) {}
 
   // Whether the servers are at an older state than the log's head.
   bool is_active() const { return position_.has_value(); }
@@ -51,6 +55,8 @@ class Recovery {
   bool NeedsUnverifiedRecord(const wire::Record& head) const {
     return has_unverified_steps() && !is_active() && !head.has_unverified_steps();
   }
+  // Whether no step may commit before a replay from the fallback of `head` has finished.
+  bool NeedsFallback(const wire::Record& head) const;
   // For a new coordinator whose head has_unverified_steps.
   void InheritUnverifiedSteps() { unverified_steps_ids_[environment_.self()] = 1; }
   // What the cluster is waiting for, if anything.
@@ -129,6 +135,8 @@ class Recovery {
   const replication::ConnectivityMonitor& connectivity_;
   const dataflow::WorkEstimator& estimator_;
   const Version accepted_omission_version_;
+  const Version lost_fallback_version_;
+  std::string logged_fallback_error_;
   std::optional<wire::Record> position_;
   wire::Checkpoint checkpoint_;  // Where position_ started, unless the replay is partial.
   std::vector<Version> held_versions_;

@@ -198,6 +198,73 @@ TEST(MemoryCorruptionTest, LossOfTheCorruptServersDiskKeepsNoWrongGradients) {
   }
 }
 
+// No server reports a copy of the fallback until the interceptor is removed.
+void HideFallback(UncheckedRun& run) {
+  const wire::StateId fallback = run.cluster.decision().record().previous_checkpoint().state();
+  ASSERT_FALSE(runtime::IsInitialState(fallback));
+  run.cluster.set_interceptor([fallback](NodeId, NodeId, wire::Envelope& message) {
+    if (!message.has_server_status()) return true;
+    auto& copies = *message.mutable_server_status()->mutable_storage()->mutable_checkpoints();
+    copies.erase(std::remove_if(copies.begin(), copies.end(),
+                                [&](const auto& copy) { return copy.state() == fallback; }),
+                 copies.end());
+    return true;
+  });
+}
+
+class UnavailableFallbackTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  UncheckedRun run_{GetParam(),
+                    MakeSmallDenseModel(GetParam()),
+                    {.partition_count = 1, .checkpoint_interval = 20ms}};
+};
+
+TEST_P(UnavailableFallbackTest, ReplayWaitsForTheFallback) {
+  StartReplayOfWrongStep(run_);
+  run_.KillAllNodes();
+  HideFallback(run_);
+  run_.scheduler.RunFor(20s);
+  EXPECT_TRUE(run_.cluster.decision().record().has_unverified_steps());
+  run_.cluster.set_interceptor(nullptr);
+  run_.scheduler.RunFor(20s);
+  EXPECT_TRUE(run_.HasReferenceDigest());
+  EXPECT_EQ(run_.scheduler.failure(), "");
+}
+
+// The intact replicas still hold the wrong state, and only the record has the suspicion.
+TEST_P(UnavailableFallbackTest, NothingCommitsOnTheStateInMemory) {
+  const NodeId server = StartReplayOfWrongStep(run_);
+  run_.cluster.Kill(server, Crash::kPower, 1h);
+  run_.cluster.Kill(run_.cluster.GetCoordinator(), Crash::kProcess, 100ms);
+  HideFallback(run_);
+  const uint64_t version = run_.cluster.decision().record().version();
+  run_.scheduler.RunFor(20s);
+  EXPECT_EQ(run_.cluster.decision().record().version(), version);
+  run_.cluster.set_interceptor(nullptr);
+  run_.scheduler.RunFor(20s);
+  EXPECT_TRUE(run_.HasReferenceDigest());
+  EXPECT_EQ(run_.scheduler.failure(), "");
+}
+
+TEST_P(UnavailableFallbackTest, NewestCheckpointIsUsedOnlyOnceThatLossIsAccepted) {
+  StartReplayOfWrongStep(run_);
+  run_.KillAllNodes();
+  HideFallback(run_);
+  const uint64_t version = run_.cluster.decision().record().previous_checkpoint().version();
+  for (const uint64_t accepted_version : {version + 1, version}) {
+    EXPECT_TRUE(run_.cluster.decision().record().has_unverified_steps());
+    run_.cluster.set_lost_fallback_version(Version(accepted_version));
+    run_.KillAllNodes();
+    run_.scheduler.RunFor(20s);
+  }
+  EXPECT_NE(run_.log.CountLines(fmt::format("--accept-lost-fallback {}", version)), 0);
+  EXPECT_FALSE(run_.cluster.decision().record().has_unverified_steps());
+  run_.TrainBatches(1);
+  EXPECT_EQ(run_.scheduler.failure(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnavailableFallbackTest, testing::Range<uint64_t>(0, 2));
+
 // No step can commit in such a group, but the record of the suspicion must.
 TEST(MemoryCorruptionTest, SuspicionOfASoleReplicaIsCommittedBeforeTheReplay) {
   UncheckedRun run(0, MakeSmallDenseModel(0),

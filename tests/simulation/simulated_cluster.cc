@@ -125,6 +125,7 @@ void SimulatedCluster::Start(NodeId node) {
           roles::ControllerOptions{.checkpoint_interval = checkpoint_interval_,
                                    .snapshots = {snapshot_interval_, snapshot_budget_bytes_},
                                    .accepted_omission_version = accepted_omission_version_,
+                                   .lost_fallback_version = lost_fallback_version_,
                                    .repair_delay = repair_delay_,
                                    .max_log_memory_bytes = max_log_memory_bytes_,
                                    .max_first_cluster_version = max_first_cluster_version_}));

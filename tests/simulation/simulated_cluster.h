@@ -83,6 +83,7 @@ class SimulatedCluster final : private ProcessHost {
   void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
   // For the controllers that start later; see ControllerOptions.
   void set_accepted_omission_version(Version version) { accepted_omission_version_ = version; }
+  void set_lost_fallback_version(Version version) { lost_fallback_version_ = version; }
 
   // The node restarts after `downtime`, or as already planned if it is down.
   void Kill(NodeId node, Crash crash, Duration downtime);
@@ -156,6 +157,7 @@ class SimulatedCluster final : private ProcessHost {
   std::vector<Observer*> observers_;
   Interceptor interceptor_;
   Version accepted_omission_version_;
+  Version lost_fallback_version_;
   wire::Decision decision_;
 };
 

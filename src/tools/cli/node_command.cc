@@ -28,6 +28,7 @@ void AddNodeCommand(CLI::App& app) {
       ->check(CLI::Range(1U, cluster::kMaxThreadCount));
   AddBareMajorityOption(command, options->accepted_outage_id);
   AddOmittedBatchesOption(command, options->accepted_omission_version);
+  AddLostFallbackOption(command, options->lost_fallback_version);
   AddLostCommitsOptions(command, options->accepted_cluster_id, options->kept_cluster_id);
   SetCommandAction(command, [options] {
     std::signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit.
@@ -57,6 +58,15 @@ void AddOmittedBatchesOption(CLI::App& command, uint64_t& accepted_omission_vers
       .add_option("--accept-omitted-batches", accepted_omission_version,
                   "Give up the acknowledged batches, up to this version, that a replay after a "
                   "memory error cannot compute. The blocked cluster's status names them")
+      ->type_name("VERSION")
+      ->check(CLI::PositiveNumber);
+}
+
+void AddLostFallbackOption(CLI::App& command, uint64_t& lost_fallback_version) {
+  command
+      .add_option("--accept-lost-fallback", lost_fallback_version,
+                  "After a memory error, use the newest checkpoint, which may have wrong "
+                  "gradients, instead of this lost one. The blocked cluster's status names it")
       ->type_name("VERSION")
       ->check(CLI::PositiveNumber);
 }

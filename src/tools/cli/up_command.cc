@@ -66,6 +66,7 @@ void AddUpCommand(CLI::App& app) {
       ->capture_default_str();
   AddBareMajorityOption(command, options->accepted_outage_id);
   AddOmittedBatchesOption(command, options->accepted_omission_version);
+  AddLostFallbackOption(command, options->lost_fallback_version);
   AddLostCommitsOptions(command, cluster.accepted_cluster_id, cluster.kept_cluster_id);
   SetCommandAction(command, [options] { return RunLocalCluster(*options); });
 }

@@ -171,6 +171,9 @@ std::vector<std::string> ListNodeArguments(const UpOptions& options) {
     arguments.push_back(
         fmt::format("--accept-omitted-batches={}", options.accepted_omission_version));
   }
+  if (options.lost_fallback_version != 0) {
+    arguments.push_back(fmt::format("--accept-lost-fallback={}", options.lost_fallback_version));
+  }
   if (!options.cluster.accepted_cluster_id.empty()) {
     arguments.push_back("--accept-lost-commits=" + options.cluster.accepted_cluster_id);
     if (!options.cluster.kept_cluster_id.empty()) {

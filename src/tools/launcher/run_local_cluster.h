@@ -12,6 +12,7 @@ struct UpOptions {
   bool is_detached = false;
   std::string accepted_outage_id;          // See EtcdOptions.
   uint64_t accepted_omission_version = 0;  // See ControllerOptions.
+  uint64_t lost_fallback_version = 0;      // See ControllerOptions.
   uint32_t start_timeout_seconds = 900;
   // Gets the old layout's last steps before a resize deletes them. May be empty.
   std::filesystem::path archive_directory;
