@@ -1,5 +1,6 @@
 #include "engine/change_set.h"
 
+#include <atomic>
 #include <bit>
 #include <numeric>
 #include <utility>
@@ -12,6 +13,11 @@ WordChecksum ComputeChecksum(Change change) {
 }
 
 }  // namespace
+
+uint64_t ChangeSet::AllocateId() {
+  static std::atomic<uint64_t> last_id = 0;
+  return ++last_id;
+}
 
 uint64_t ChangeSet::GetMemoryBytes() const {
   uint64_t byte_count = old_values_.size() * sizeof(Change) +

@@ -23,6 +23,8 @@ class ChangeSet {
     bucket_offsets_[0] = 0;
   }
 
+  // Positive, and unique in this process. A restore can give a version number other values.
+  uint64_t id() const { return id_; }
   Version previous_version() const { return previous_version_; }
   Version version() const { return version_; }
   void set_version(Version version) { version_ = version; }
@@ -71,6 +73,7 @@ class ChangeSet {
                        ParameterIndex end) const;
 
  private:
+  static uint64_t AllocateId();
   bool IsIntact(size_t position) const;
   size_t GetBucket(ParameterIndex index) const { return uint64_t{index} >> bucket_shift_; }
   // The position in old_values_ where `bucket` starts.
@@ -78,6 +81,7 @@ class ChangeSet {
     return bucket_offsets_[std::min(bucket, bucket_offsets_.size() - 1)];
   }
 
+  uint64_t id_ = AllocateId();
   Version previous_version_;
   Version version_;
   std::vector<std::string> deltas_;
@@ -96,6 +100,8 @@ class ParameterReader {
 
   const CellStore& store() const { return store_; }
   size_t later_step_count() const { return later_steps_.size(); }
+  // Identifies the values of this version. Requires a later step.
+  uint64_t next_step_id() const { return later_steps_.front()->id(); }
 
   void PrefetchOldValues(std::span<const ParameterIndex> indices) const {
     for (const auto& step : later_steps_) step->PrefetchOldValues(indices);

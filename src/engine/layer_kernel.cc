@@ -107,7 +107,8 @@ class GroupEvaluator {
         }
       }
     }
-    if (!reader_.ReadLines(scratch_.buffer, scratch_.neuron_lines)) return false;
+    if (!reader_.ReadLines(scratch_.buffer, scratch_.neuron_lines, &scratch_.restored_lines))
+      return false;
     spent_time_ += std::ssize(scratch_.buffer) * old_line_work_;
     read([=, next_line = scratch_.neuron_lines.addresses.data()](LocalIndex index,
                                                                  NeuronField field) mutable {
@@ -215,7 +216,8 @@ class GroupEvaluator {
     }
     LineList& lines = scratch_.lines;
     ListLines(ranges, GetPosition(begin), GetPosition(row), lines, scratch_.buffer);
-    if (!reader_.FindLines(lines.indices, scratch_.fetched_lines)) return row;
+    if (!reader_.FindLines(lines.indices, scratch_.fetched_lines, &scratch_.restored_lines))
+      return row;
     tile = {.row_begin = begin,
             .row_end = row,
             .target_begin = target_begin_,

@@ -8,7 +8,7 @@
 
 namespace neurocut::engine {
 
-// One thread's temporary memory, for one group of rows. Only `visit_count` carries over.
+// One thread's temporary memory, for one group of rows. Only the last two members carry over.
 struct alignas(64) LayerScratch {
   // These two have one element for each source.
   CellRanges ranges;
@@ -23,6 +23,7 @@ struct alignas(64) LayerScratch {
   FetchedLines neuron_lines;
   ScratchArray<uint32_t> buffer;
 
+  RestoredLineCache restored_lines;
   uint64_t visit_count = 0;
 };
 

@@ -151,7 +151,8 @@ bool VerifyLines(std::span<const LineIndex> indices, const CellLine* const* line
   return syndromes == 0;
 }
 
-bool CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
+bool CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines& lines,
+                               RestoredLineCache* cache) const {
   lines.addresses.clear();
   lines.addresses.resize(indices.size());
   HWY_DYNAMIC_DISPATCH(ComputeAddresses)(indices, store().lines.data(), lines.addresses.data());
@@ -174,30 +175,53 @@ bool CellLineReader::FindLines(std::span<const LineIndex> indices, FetchedLines&
       return false;
     }
   }
-  return searched_step_count() == 0 || store().RecordCheck(ReconstructLines(indices, lines));
+  return searched_step_count() == 0 || store().RecordCheck(ReconstructLines(indices, lines, cache));
 }
 
-bool CellLineReader::ReadLines(std::span<const LineIndex> indices, FetchedLines& lines) const {
-  return FindLines(indices, lines) &&
+bool CellLineReader::ReadLines(std::span<const LineIndex> indices, FetchedLines& lines,
+                               RestoredLineCache* cache) const {
+  return FindLines(indices, lines, cache) &&
          store().RecordCheck(
              VerifyLines(indices, lines.addresses.data(), lines.write_counts.data()));
 }
 
-bool CellLineReader::ReconstructLines(std::span<const LineIndex> indices,
-                                      FetchedLines& lines) const {
-  ScratchArray<ParameterIndex> first_cells;
-  first_cells.resize(indices.size());
-  std::ranges::transform(indices, first_cells.begin(),
-                         [](LineIndex index) { return index * kCellsPerLine; });
-  values_.PrefetchOldValues(first_cells);
+bool CellLineReader::ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines,
+                                      RestoredLineCache* cache) const {
+  const uint64_t step_id = values_.next_step_id();
+  if (cache != nullptr) cache->Reserve(store().lines.size());
   lines.copies.resize(indices.size());
+  ScratchArray<uint32_t> missing_positions;
+  ScratchArray<ParameterIndex> first_cells;
+  {
+    Appender position_appender(missing_positions, indices.size());
+    Appender cell_appender(first_cells, indices.size());
+    for (uint32_t position = 0; position < indices.size(); ++position) {
+      const CellLine* line =
+          cache == nullptr ? nullptr : cache->FindLine(step_id, indices[position]);
+      if (line == nullptr) {
+        position_appender.Append(position);
+        cell_appender.Append(indices[position] * kCellsPerLine);
+        continue;
+      }
+      // A later line of this call may take its slot.
+      lines.copies[position] = *line;
+      lines.addresses[position] = &lines.copies[position];
+      lines.write_counts[position] = RestoredLineCache::GetWriteCount(step_id);
+    }
+  }
+  values_.PrefetchOldValues(first_cells);
   bool is_intact = true;
   VisitWithPrefetch(
-      indices.size(), [&](size_t position) { PrefetchLine(lines.addresses[position]); },
-      [&](size_t position) {
+      missing_positions.size(),
+      [&](size_t rank) { PrefetchLine(lines.addresses[missing_positions[rank]]); },
+      [&](size_t rank) {
+        const size_t position = missing_positions[rank];
         CellLine& copy = lines.copies[position];
         copy = *std::exchange(lines.addresses[position], &copy);
         is_intact &= values_.RestoreLine(indices[position], copy);
+        if (cache != nullptr && is_intact) {
+          cache->InsertLine(step_id, indices[position], copy, lines.write_counts[position]);
+        }
       });
   return is_intact;
 }

@@ -5,6 +5,7 @@
 
 #include "engine/change_set.h"
 #include "engine/old_lines.h"
+#include "engine/restored_line_cache.h"
 #include "engine/scratch_array.h"
 
 namespace neurocut::engine {
@@ -34,12 +35,16 @@ class CellLineReader {
 
   // Replaces `lines` with one address for each of `indices`. The caller must verify each line that
   // it uses. If it returns false, store().is_corrupt() is true and the addresses must not be used.
-  [[nodiscard]] bool FindLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
+  // `cache` may be null.
+  [[nodiscard]] bool FindLines(std::span<const LineIndex> indices, FetchedLines& lines,
+                               RestoredLineCache* cache = nullptr) const;
   // FindLines, which also verifies the lines.
-  [[nodiscard]] bool ReadLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
+  [[nodiscard]] bool ReadLines(std::span<const LineIndex> indices, FetchedLines& lines,
+                               RestoredLineCache* cache = nullptr) const;
 
  private:
-  bool ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines) const;
+  bool ReconstructLines(std::span<const LineIndex> indices, FetchedLines& lines,
+                        RestoredLineCache* cache) const;
 
   ParameterReader values_;
   std::span<const OldLines> old_lines_;

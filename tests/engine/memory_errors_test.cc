@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "engine/cell_ranges.h"
+#include "engine/layer_scratch.h"
 #include "engine/rollback_delta.h"
 #include "engine/shard_updater.h"
 #include "tests/engine/engine_cluster.h"
@@ -48,14 +49,25 @@ std::multimap<std::string, std::string_view> ListArrays(const Partition& partiti
   return arrays;
 }
 
-StatusOr<std::string> ComputeReply(EngineCluster& cluster, const Partition& partition,
-                                   Version version, const std::string& request) {
+RestoredLineCache& GetCache(EngineCluster& cluster) {
+  return cluster.workspace().GetScratch(0).restored_lines;
+}
+
+StatusOr<std::string> ComputeReplyWithCache(EngineCluster& cluster, const Partition& partition,
+                                            Version version, const std::string& request) {
   ASSIGN_OR_RETURN(auto evaluator,
                    dataflow::StageEvaluator::Create(cluster.graph(), partition, version, request));
   for (bool is_complete = false; !is_complete;) {
     ASSIGN_OR_RETURN(is_complete, evaluator.ComputeSlice(cluster.workspace()));
   }
   return evaluator.TakeReply();
+}
+
+// Reads every line from the partition, and none from an earlier call's cache.
+StatusOr<std::string> ComputeReply(EngineCluster& cluster, const Partition& partition,
+                                   Version version, const std::string& request) {
+  GetCache(cluster).Clear();
+  return ComputeReplyWithCache(cluster, partition, version, request);
 }
 
 TEST(MemoryErrorsTest, StageFailsOrGivesTheIntactReply) {
@@ -87,6 +99,29 @@ TEST(MemoryErrorsTest, StageFailsOrGivesTheIntactReply) {
   }
   EXPECT_EQ(failure_counts.size(), 12);
   for (const auto& [name, count] : failure_counts) EXPECT_GT(count, 0) << name;
+}
+
+TEST(MemoryErrorsTest, StageFailsOrGivesTheIntactReplyFromCachedLines) {
+  const auto network = MakeRandomNetwork(6, {.min_layer_count = 3, .max_layer_size = 14});
+  EngineCluster cluster(*network, {});
+  const Partition& partition = cluster.GetPartition(0, 0);
+  Random random(6);
+  const model::LabelledRows rows = MakeRandomRows(network->settings(), 6, random);
+  const Version version = cluster.version();
+  LocalPass pass = cluster.StartScoring(rows.rows, version, cluster.parameters());
+  pass.Finish(cluster.workspace());
+  for (size_t step = 0; step < 2 * OldLines::kMaxStepCount; ++step) cluster.ApplyStep({&rows, 1});
+  int failure_count = 0;
+  for (const LocalExchange& exchange : pass.exchanges()) {
+    ASSERT_TRUE(ComputeReply(cluster, partition, version, exchange.request).ok());
+    FlipBitInEachByte(ViewBytes(GetCache(cluster).lines()), [&] {
+      const auto reply = ComputeReplyWithCache(cluster, partition, version, exchange.request);
+      EXPECT_EQ(reply.value_or(exchange.reply), exchange.reply);
+      EXPECT_NE(reply.ok(), std::exchange(partition.store().has_failed_check, false));
+      failure_count += reply.ok() ? 0 : 1;
+    });
+  }
+  EXPECT_GT(failure_count, 0);
 }
 
 // Each line of the cells and of their copies gets each of its contents after an earlier step.
