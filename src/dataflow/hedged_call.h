@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "dataflow/hedge_policy.h"
@@ -41,6 +42,10 @@ class HedgedCall {
   }
   // No hedge precedes `delay` after the first request, unless the awaited nodes are unresponsive.
   void SetMinHedgeDelay(Duration delay) { min_hedge_time_ = start_time_ + delay; }
+  // The first resend follows the first request within `delay`, and each later one doubles that.
+  void LimitResendDelay(Duration delay) {
+    resend_time_ = std::min(resend_time_, start_time_ + delay);
+  }
   // Returns the time since `node` got the request, if that was pending.
   std::optional<Duration> HandleReply(NodeId node);
   // Returns false if `node` had no pending request.

@@ -88,6 +88,10 @@ void RoutedPass::StartHop() {
           options_.pass_class == wire::BULK_SCORING ? router_.bulk_selector_ : router_.selector_,
           router_.hedge_budget_, call.pinned_route ? *call.pinned_route : route, hedge_delay,
           first_server);
+      // On a slow cluster, the resends would otherwise follow the client's timeout.
+      if (options_.pass_class == wire::LIVE_SCORING) {
+        call.hedged->LimitResendDelay(router_.detector_.tuning().link_timeout);
+      }
       if (IsRetainedForwardHop()) {
         call.hedged->SetMinHedgeDelay(kGroupLatencyHedgeFactor *
                                       router_.group_latencies_[partition.value()]);
