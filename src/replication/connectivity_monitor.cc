@@ -150,6 +150,8 @@ bool ConnectivityMonitor::HasBetterConnectedPeer(NodeId coordinator) const {
 bool ConnectivityMonitor::DecideResignation(TimePoint takeover_time) {
   const TimePoint now = environment_.GetTime();
   if (!HasBetterConnectedPeer(environment_.self())) last_well_connected_time_ = now;
+  is_resignation_pending_ =
+      last_well_connected_time_ != now && last_well_connected_time_ >= takeover_time;
   const runtime::Tuning& tuning = environment_.tuning();
   // Each controller runs the view policy once in a status interval, so a peer's result may be that
   // much older or newer. The timeout covers only a small cluster's interval.

@@ -33,6 +33,10 @@ class ConnectivityMonitor {
   // connected than another at every call for a second.
   bool DecideResignation(TimePoint takeover_time);
 
+  // Whether the last DecideResignation has found a better controller, and an earlier one since the
+  // takeover has found none. That lasts for at most a second.
+  bool is_resignation_pending() const { return is_resignation_pending_; }
+
  private:
   ViewCandidates ListCandidates(const wire::Record& head, const wire::StateId& state,
                                 const runtime::ServerSet& view) const;
@@ -48,6 +52,7 @@ class ConnectivityMonitor {
   wire::Connectivity connectivity_;  // The fields that Advance computes.
   TimePoint next_update_time_ = kDistantPast;
   TimePoint last_well_connected_time_ = kDistantPast;
+  bool is_resignation_pending_ = false;
 };
 
 }  // namespace neurocut::replication

@@ -31,6 +31,15 @@ std::vector<PartitionId> ReplicaTracker::ListUncoveredPartitions() const {
   return partitions;
 }
 
+bool ReplicaTracker::IsViewAboutToBeReplaced() const {
+  if (!connectivity_.is_resignation_pending()) return false;
+  for (uint32_t index = 0; index < member_counts_.size(); ++index) {
+    const size_t group_size = environment_.topology().ListGroupMembers(PartitionId(index)).size();
+    if (member_counts_[index] <= group_size / 2) return true;
+  }
+  return false;
+}
+
 const wire::ServerStatus* ReplicaTracker::FindStatus(NodeId server) const {
   const Server& entry = servers_[server];
   const Duration age = environment_.GetTime() - entry.status_time;

@@ -38,6 +38,9 @@ class ReplicaTracker {
   // The partitions that have no server in the view.
   std::vector<PartitionId> ListUncoveredPartitions() const;
   bool is_every_partition_covered() const { return uncovered_partition_count_ == 0; }
+  // Whether this coordinator is about to resign, and its view lacks a majority of some group. The
+  // successor may use only the other members, and must then replay each step that they have missed.
+  bool IsViewAboutToBeReplaced() const;
 
   // The server's last report, or nullptr if it is not recent.
   const wire::ServerStatus* FindStatus(NodeId server) const;

@@ -65,8 +65,8 @@ TimePoint StepMode::StartStepIfDue() {
       !parts_.failure_classifier.DecideBatchStart(parts_.replicas.view());
   // With the scaled timeouts, one lost message of the next attempt would stop commits.
   if (is_control_interval) parts_.attempts.ResetTimeouts();
-  const bool starts_batches =
-      !is_control_interval && !parts_.attempts.IsHistoryFull() && !IsLogExhausted();
+  const bool starts_batches = !is_control_interval && !parts_.attempts.IsHistoryFull() &&
+                              !IsLogExhausted() && !parts_.replicas.IsViewAboutToBeReplaced();
   const bool has_work = (parts_.batches.has_waiting_batches() && starts_batches) ||
                         parts_.batches.has_unassigned_answers();
   // An idle cluster commits empty steps, which prove that its version is still the newest.

@@ -23,6 +23,39 @@ TEST(LastingFaultTest, OneWayCutToTheCoordinatorCausesNoRepeatedTakeover) {
   });
 }
 
+// The coordinator reaches one server of a group, which is cut off from the rest of its group and
+// from a gateway. The successor must replay each step that this server alone has applied.
+TEST(LastingFaultTest, CoordinatorStartsNoStepOnAMinorityWhileItIsAboutToResign) {
+  RunScenario({}, [](Simulation& run) {
+    const runtime::Topology& topology = run.cluster.topology();
+    const auto add_cut = [&](NodeId node, const std::vector<NodeId>& peers) {
+      run.cluster.network().AddCut({node}, peers, CutKind::kDrop, 8s);
+      run.cluster.network().AddCut(peers, {node}, CutKind::kDrop, 8s);
+    };
+    const std::vector<NodeId>& group = topology.ListGroupMembers(PartitionId(0));
+    add_cut(run.cluster.GetCoordinator(), {group[1], group[2]});
+    add_cut(group[0], {group[1], group[2], topology.GetGateway(1)});
+    const LogRecorder log(run.cluster);
+    wire::StateId state;
+    TimePoint last_step_time;
+    const auto has_resigned = [&] {
+      const wire::StateId& committed_state = run.cluster.decision().record().state();
+      if (std::exchange(state, committed_state) != committed_state) {
+        last_step_time = run.scheduler.now();
+      }
+      return log.CountLines("resigning") != 0;
+    };
+    ASSERT_TRUE(run.scheduler.RunUntil(has_resigned, 3s));
+    EXPECT_GT(run.scheduler.now() - last_step_time,
+              runtime::Tuning().GetPoorConnectivityTimeout() / 2);
+    run.scheduler.RunFor(1500ms);
+    run.clients.TakeCounters();
+    run.scheduler.RunFor(3s);
+    EXPECT_EQ(run.clients.counters().refused_score_count, 0);
+    EXPECT_GT(run.clients.counters().acknowledged_batch_count, 0);
+  });
+}
+
 // Server 0 misses the restore, and keeps a later state than the replay's. Server 2, the other one
 // of its group, then loses its links to the other group. Server 0 reaches it, but copies no older
 // state outside a restore.
