@@ -528,6 +528,8 @@ void BootstrapProtocol::CreateGenerationIfPromised(const ReportList& reports, Ti
 
 void BootstrapProtocol::SendReports(TimePoint now) {
   report_.set_generation_number(generation_.number());
+  report_.set_peer_url(report_.phase() == gate::STOPPED ? host_.ListPeerUrls()[options_.self_index]
+                                                        : "");
   std::string serialized = report_.SerializeAsString();
   if (now < next_report_time_ && serialized == sent_report_) return;
   sent_report_ = std::move(serialized);

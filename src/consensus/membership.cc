@@ -16,7 +16,9 @@ bool AddReports(const BootstrapProtocol& gate, const std::vector<std::string>& p
     view.live_member_ids.push_back(report->member_id());
     if (!gate.IsCandidate(report)) continue;
     if (gate.FindAdmission(reports, report->token())) return false;
-    view.candidates.push_back({index, report->token(), peer_urls[index]});
+    // This controller's cluster file may still have the address of a replaced machine.
+    view.candidates.push_back({index, report->token(),
+                               report->peer_url().empty() ? peer_urls[index] : report->peer_url()});
   }
   return true;
 }

@@ -185,6 +185,20 @@ TEST(EtcdConsensusTest, ReplacesTwoOfFiveAtNewAddresses) {
   EXPECT_EQ(cluster.WriteSequence(0, 1), 11);
 }
 
+TEST(EtcdConsensusTest, AdmitsAMovedControllerBeforeTheVotersKnowItsAddress) {
+  TestCluster cluster(3);
+  cluster.StartAll();
+  ASSERT_TRUE(cluster.WaitForVoters());
+  cluster.Kill(2);
+  cluster.WipeDisk(2);
+  cluster.MoveToNewAddress(2, /*updates_other_controllers=*/false);
+  cluster.WriteSequence(0, 10);
+  cluster.Start(2);
+  ASSERT_TRUE(cluster.WaitForVoters());
+  cluster.Kill(0);
+  EXPECT_EQ(cluster.WriteSequence(2, 1), 11);
+}
+
 TEST(EtcdConsensusTest, CommitsWhileEachMemberIsPaused) {
   TestCluster cluster(3);
   cluster.StartAll();

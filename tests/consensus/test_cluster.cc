@@ -226,8 +226,9 @@ void TestCluster::RestoreDisk(uint32_t index) {
   if (fs::exists(saved)) fs::copy(saved, GetDirectory(index), fs::copy_options::recursive);
 }
 
-void TestCluster::MoveToNewAddress(uint32_t index) {
+void TestCluster::MoveToNewAddress(uint32_t index, bool updates_other_controllers) {
   options_.addresses[index] = AllocateAddress();
+  if (!updates_other_controllers) return;
   for (const auto& controller : controllers_) {
     if (!controller) continue;
     controller->loop().UpdateAddresses(ListNodeAddresses());

@@ -48,7 +48,7 @@ class TestCluster {
   void WipeDisk(uint32_t index);
   void SaveDisk(uint32_t index);
   void RestoreDisk(uint32_t index);
-  void MoveToNewAddress(uint32_t index);
+  void MoveToNewAddress(uint32_t index, bool updates_other_controllers = true);
 
   std::string DescribeState(uint32_t index);
   bool IsVoting(uint32_t index);

@@ -3,19 +3,16 @@
 import os
 import signal
 import subprocess
-import time
 
 import pytest
-from harness.machines import MachineCluster
 from harness.processes import wait_until
-from harness.workload import PAYMENT_MODEL, make_batch
+from harness.workload import make_batch
 from known_issue import (
     check_promise,
     is_scoring,
     known_issue,
     poll_condition,
 )
-from test_credentials import replace_machine
 
 pytestmark = known_issue
 
@@ -76,18 +73,3 @@ def test_commits_go_on_when_every_fsync_takes_seconds(configure_cluster, resourc
             ),
             "no batch was acknowledged for 45 s",
         )
-
-
-@pytest.mark.manual
-def test_replaced_controller_that_starts_at_once_votes_soon(create_cluster):
-    """It depends on a race with the voters' reload of the cluster file."""
-    cluster, model_path = create_cluster(MachineCluster, PAYMENT_MODEL)
-    cluster.initialize(model_path, 3)
-    cluster.start()
-    old_host = cluster.get_host(2)
-    for new_host in map(cluster.get_host, range(9, 15)):
-        start_time = time.monotonic()
-        replace_machine(cluster, old_host, new_host)
-        seconds = time.monotonic() - start_time
-        check_promise(seconds < 12, f"the new host was healthy after {seconds:.0f} s")
-        old_host = new_host
