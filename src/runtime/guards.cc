@@ -290,7 +290,7 @@ model::GuardSettings ExportGuardSettings(const model::ModelSettings& model_setti
                            GetClusterVersion(record) >= kClusterVersion5;
   if (has_balance) exported.initial_feed_balance = ReadFeedBalance(record.feed_balance());
   // The export of a model without stated or derived limits gets no [guards] table.
-  if (has_balance || exported.run_limits != model::LabelRunLimits{}) {
+  if (has_balance || GetRunLimits(model_settings, record) != model::LabelRunLimits{}) {
     exported.initial_run = ReadLabelRun(record.label_run());
   }
   return exported;

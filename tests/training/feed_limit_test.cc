@@ -213,6 +213,14 @@ TEST(DerivedLimitsTest, EachLimitStaysDerivedOrSetInAnEarlyExport) {
   }
 }
 
+TEST(DerivedLimitsTest, ExportKeepsTheRunWithoutAFeedLimit) {
+  const model::ModelSettings settings{.has_base_rate_bias = true,
+                                      .guards = {.lifts_feed_limit = true}};
+  wire::Record record = MakeTrainedRecord(0.01, 1e6);
+  record.mutable_label_run()->set_row_count(15'000);
+  EXPECT_EQ(ExportSettings(settings, record).guards.initial_run.row_count, 15'000);
+}
+
 TEST(DerivedLimitsTest, EarlyExportKeepsTheCountedLabels) {
   wire::Record record;
   record.set_cluster_version(runtime::kClusterVersion5);
