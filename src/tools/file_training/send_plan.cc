@@ -43,6 +43,7 @@ class Planner {
   StatusOr<SendPlan> MakePlan() {
     RETURN_IF_ERROR(SkipHandledRows());
     ChooseCommand();
+    RETURN_IF_ERROR(CheckCorrectionOfHandledRows());
     RETURN_IF_ERROR(SkipKnownIds());
     RETURN_IF_ERROR(CheckRoundedIds());
     // This follows the search for ids, so it covers each id that has expired before or during it.
@@ -314,21 +315,53 @@ class Planner {
     return RevokeCorrectedStatement();
   }
 
+  // Returns the rows up to `time` that their source has handled, but whose ids the cluster lacks.
+  StatusOr<std::vector<uint64_t>> FetchHandledRowsWithUnknownIds(int64_t time) {
+    std::vector<bool> ignored_rows(spool_.row_count());
+    for (uint64_t row = 0; row < spool_.row_count(); ++row) {
+      ignored_rows[row] = !handled_rows_[row] || spool_.times()[row].last > time ||
+                          ids_.local_matches()[row] != kUnknownId;
+    }
+    std::vector<uint64_t> rows;
+    if (std::ranges::find(ignored_rows, false) == ignored_rows.end()) return rows;
+    ASSIGN_OR_RETURN(const auto matches, ids_.FetchLearnedMatches(client_, ignored_rows));
+    for (uint64_t row = 0; row < spool_.row_count(); ++row) {
+      if (!ignored_rows[row] && matches[row] == kUnknownId) rows.push_back(row);
+    }
+    return rows;
+  }
+
+  // A source's sequences cannot be withdrawn, so it could not resume a run that sends such rows.
+  Status CheckCorrectionOfHandledRows() {
+    const Statements& statements = options_.statements;
+    if (spool_.keys().empty() || spool_.times().empty() || !statements.DeclaresLearnedRows() ||
+        statements.learned_until >= options_.statement_time) {
+      return OkStatus();
+    }
+    const int64_t time = *options_.statement_time;
+    ASSIGN_OR_RETURN(std::vector<uint64_t> rows, FetchHandledRowsWithUnknownIds(time));
+    if (rows.empty()) return OkStatus();
+    ASSIGN_OR_RETURN(rows, FetchStatedRows(client_, spool_, time, rows));
+    std::erase_if(rows, [this](uint64_t row) { return IsStatedAsLearned(row) == true; });
+    if (rows.empty()) return OkStatus();
+    std::ranges::sort(rows);
+    return MakeError(
+        StatusCode::kAlreadyExists,
+        "--assume calls {} new, but an earlier run of this file has skipped them for "
+        "another learned-until. Copy those rows to a file with another name, and train "
+        "it with the corrected learned-until",
+        spool_.FormatLines(rows));
+  }
+
   // A run's first batch marks the stated rows as handled, but their keys take many batches.
   Status AddStatedRowsOfInterruptedRun() {
     const int64_t statement_time = *options_.statements.learned_until;
     if (statement_time != options_.statement_time) return OkStatus();
-    std::vector<bool> ignored_rows(spool_.row_count(), true);
-    for (uint64_t row = 0; row < spool_.row_count(); ++row) {
-      ignored_rows[row] = !handled_rows_[row] || IsStatedAsLearned(row) != true ||
-                          ids_.local_matches()[row] != kUnknownId;
-    }
-    if (std::ranges::find(ignored_rows, false) == ignored_rows.end()) return OkStatus();
-    ASSIGN_OR_RETURN(const auto matches, ids_.FetchLearnedMatches(client_, ignored_rows));
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> handled_rows,
+                     FetchHandledRowsWithUnknownIds(statement_time));
+    if (handled_rows.empty()) return OkStatus();
     std::vector<uint64_t>& rows = plan_.stated_rows;
-    for (uint64_t row = 0; row < spool_.row_count(); ++row) {
-      if (!ignored_rows[row] && matches[row] == kUnknownId) rows.push_back(row);
-    }
+    std::ranges::copy(handled_rows, std::back_inserter(rows));
     // A later file matches the key of an interval with the rows that no other key has matched.
     ASSIGN_OR_RETURN(std::vector<uint64_t> stored_rows,
                      FetchStatedRows(client_, spool_, statement_time, rows));

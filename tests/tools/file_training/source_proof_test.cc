@@ -93,6 +93,28 @@ TEST_F(SourceProofTest, CorrectionCancelsTheRowsOfAnEarlierStatement) {
   }
 }
 
+TEST_F(SourceProofTest, CorrectionForTheSameFileIsRefusedUntilItsRowsAreLearned) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 30)), OkStatus());
+  const auto make_options = [this](size_t last_index) {
+    return TrainOptions{.id_column = "id",
+                        .time_column = "time",
+                        .statements = {fmt::format("learned-until={}", events[last_index].time)}};
+  };
+  ASSERT_EQ(Train("b.csv", Slice(events, 20, 100), make_options(49)), OkStatus());
+  EXPECT_THAT(Train("b.csv", Slice(events, 20, 100), make_options(29)),
+              api::IsError(kAlreadyExists, "calls lines 12 to 31 new"));
+  ASSERT_EQ(Train("c.csv", Slice(events, 30, 50), make_options(29)), OkStatus());
+  ASSERT_EQ(Train("b.csv", Slice(events, 20, 100), make_options(29)), OkStatus());
+  ExpectOnlyLearned(events);
+}
+
+TEST_F(SourceProofTest, KnownIssueCorrectionForTheSameFileWithoutIdsIsIgnored) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 30)), OkStatus());
+  const std::string path = WriteFile("b.csv", Slice(events, 20, 100));
+  ASSERT_EQ(TrainPaths({path}, {.statements = {"learned-rows=30"}}).value().applied_row_count, 50);
+  EXPECT_EQ(TrainPaths({path}, {.statements = {"learned-rows=10"}}).value().applied_row_count, 0);
+}
+
 TEST_F(SourceProofTest, RepeatedStatementKeepsItsRows) {
   ASSERT_EQ(Train("a.csv", Slice(events, 0, 50)), OkStatus());
   const std::string statement = fmt::format("learned-until={}", events[49].time);
