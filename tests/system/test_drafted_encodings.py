@@ -125,6 +125,7 @@ TENTHS = [f"2.{minor}" for minor in range(1, 10)]
         ("version_number", ["2.1", "2.5", "2.12", "120.0"], "versions"),
         ("app_version", ["unknown", *TENTHS], "versions"),
         ("app_version", ["unknown", *TENTHS * 20], "versions"),
+        ("app_version", ["-1", *TENTHS], "versions"),
         ("version_of_app", ["unknown", *TENTHS], "versions"),
         ("version_risk", [f"{index / 100:.2f}" for index in range(100)], "numeric"),
         ("days_since_version", [f"{index / 7:.2f}" for index in range(1500)], "numeric"),

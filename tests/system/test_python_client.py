@@ -157,8 +157,10 @@ def test_producer_keeps_a_sequence_whose_acknowledgement_was_lost(start_cluster,
     producer = Producer(client, "ledger")
     send_request = Gateway.send_request
 
-    def lose_response(*arguments):
-        send_request(*arguments)
+    def lose_response(gateway, path, *arguments):
+        reply = send_request(gateway, path, *arguments)
+        if path != "/v1/train":
+            return reply
         raise NeurocutError("unavailable", "connection reset", may_be_applied=True)
 
     with monkeypatch.context() as patch:

@@ -67,9 +67,9 @@ def test_verbatim_fields_have_the_text_of_to_csv(start_cluster, tmp_path):
     )
     frame = pd.DataFrame(
         {
-            "version": [2.0, 1.5, None, 1e20],
+            "version": [2.0, 15.0, 0.0, 1e20],
             "is_new": [True, False, True, False],
-            "ratio": np.array([0.1, 3, np.nan, 4], dtype="float32"),
+            "ratio": pd.Series([np.float32(3), "0.10", np.nan, 4], dtype=object),
         }
     )
     text_rows = list(csv.DictReader(frame.to_csv(index=False).splitlines()))
@@ -117,7 +117,16 @@ def test_integral_float_of_a_dict_is_refused_in_a_verbatim_field(verbatim_client
         verbatim_client.score_rows({"code": value})
     with pytest.raises(NeurocutError, match=r"may be the category 2 or 2\.0"):
         producer.send_batch([{"code": value}], [1])
-    producer.send_batch([{"code": 2}, {"code": 2.5}], [1, 0])
+    producer.send_batch([{"code": 2}, {"code": "2.5"}], [1, 0])
+
+
+def test_fraction_is_refused_in_a_verbatim_field(verbatim_client):
+    frame = pd.DataFrame({"code": [2.10, None]})
+    for rows in frame, frame.astype("float32"), frame.astype("category"), frame.to_dict("records"):
+        with pytest.raises(NeurocutError, match=r"both versions 2\.1 and 2\.10"):
+            verbatim_client.score_rows(rows)
+    expected = verbatim_client.score_rows([{"code": "2.1"}, {}]).logits
+    assert verbatim_client.score_rows(frame.astype("string")).logits == expected
 
 
 def test_advice_for_padded_texts_keeps_other_columns(verbatim_client):

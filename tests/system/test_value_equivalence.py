@@ -138,6 +138,8 @@ def test_float_with_a_fraction_is_refused_as_a_version(start_table_cluster, name
         for datatype, dtype in ("FP32", "float32"), ("FP64", "float64"):
             with pytest.raises(NeurocutError, match=r"both versions 2\.1 and 2\.10"):
                 client.score_rows(pd.DataFrame({name: [2.0, None, 2.10]}, dtype=dtype))
+            with pytest.raises(NeurocutError, match=r"both versions 2\.1 and 2\.10"):
+                client.score_rows({name: np.dtype(dtype).type(2.10)})
             whole_versions = pd.DataFrame({name: [2.0, None]}, dtype=dtype)
             assert client.score_rows(whole_versions).logits[0] == expected[0]
             for value, status_code in (2.10, 400), (2.0, 200):

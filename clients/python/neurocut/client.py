@@ -14,7 +14,15 @@ from urllib.parse import quote
 from neurocut.errors import ClusterChangedWarning, NeurocutError
 from neurocut.gateway_pool import GatewayPool
 from neurocut.hedging import DEFAULT_MAX_HEDGE_SHARE, MAX_HEDGED_ROW_COUNT, HedgePolicy
-from neurocut.rows import Row, Rows, convert_value, convert_weights, encode_rows, iterate_rows
+from neurocut.rows import (
+    Row,
+    Rows,
+    SpellingRule,
+    convert_value,
+    convert_weights,
+    encode_rows,
+    iterate_rows,
+)
 from neurocut.transport import Gateway
 
 DEFAULT_URL = "http://127.0.0.1:8470"
@@ -172,7 +180,7 @@ class Client:
         With `explain`, each row gets up to that many reasons, and counts once more for each field.
         """
         copied_rows = list(self.iterate_rows(rows))
-        body = encode_rows(copied_rows, self._is_canonical_category, self.is_verbatim_field) | {
+        body = encode_rows(copied_rows, self._is_canonical_category, self._get_spelling_rule) | {
             "min_version": min_version,
             "timeout_ms": timeout_ms,
         }
@@ -330,19 +338,18 @@ class Client:
     def iterate_rows(self, rows: Rows) -> Iterator[Row]:
         """Returns a copy of each row. A frame's columns are converted for the model's fields."""
         return iterate_rows(
-            rows,
-            self.has_similar_field,
-            self.is_verbatim_field,
-            self._is_noncanonical_category,
-            self._is_version_field,
+            rows, self.has_similar_field, self.is_verbatim_field, self._is_noncanonical_category
         )
 
     def _list_field_names(self, name: str | None = None) -> list[str]:
         features = self._get_cached_model(name)["features"]
         return [*features["categorical"], *features["numeric"]] if features else []
 
-    def _is_version_field(self, name: str) -> bool:
-        return name in (self._get_cached_model(name)["features"] or {}).get("versions", ())
+    def _get_spelling_rule(self, name: str) -> SpellingRule | None:
+        features = self._get_cached_model(name)["features"] or {}
+        if name in features.get("verbatim", ()):
+            return "verbatim"
+        return "versions" if name in features.get("versions", ()) else None
 
     def _is_noncanonical_category(self, name: str) -> bool:
         features = self._get_cached_model(name)["features"] or {}
@@ -367,7 +374,7 @@ class Client:
 
     def _encode_rows(self, rows: Rows) -> dict[str, object]:
         return encode_rows(
-            self.iterate_rows(rows), self._is_canonical_category, self.is_verbatim_field
+            self.iterate_rows(rows), self._is_canonical_category, self._get_spelling_rule
         )
 
     def _send_request(

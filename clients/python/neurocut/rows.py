@@ -1,12 +1,13 @@
 """Conversion of dicts and data frames to the rows of a request."""
 
+import functools
 import json
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
 from decimal import Decimal
-from typing import Any, Protocol, runtime_checkable
+from typing import Any, Literal, Protocol, runtime_checkable
 
 from neurocut.errors import NeurocutError
 
@@ -41,6 +42,7 @@ class DataFrame(Protocol):
 
 Row = Mapping[str, Any] | SparseRow
 Rows = Row | Iterable[Row] | DataFrame
+SpellingRule = Literal["verbatim", "versions"]  # The key of `features` that lists a field.
 
 
 def list_column_values(column: Any) -> list[Any]:
@@ -69,6 +71,16 @@ def check_padding(name: str, texts: list[Any]) -> None:
             )
 
 
+def check_no_fraction(name: str, value: Any) -> None:
+    """For a field in which a trailing zero makes another category."""
+    if is_float(value) and math.isfinite(value) and not is_integral_float(value):
+        raise NeurocutError(
+            "invalid_argument",
+            f'field "{name}": both versions {value!s} and {value!s}0 become the float {value!s}; '
+            f'keep them as text, as with pd.read_csv(dtype={{"{name}": "string"}})',
+        )
+
+
 def format_verbatim_column(name: str, values: list[Any]) -> list[str | None]:
     """Returns the texts of `to_csv`, which writes True and 2.0 where JSON has true and 2."""
     texts = [None if convert_value(name, value) is None else str(value) for value in values]
@@ -81,6 +93,8 @@ def format_verbatim_column(name: str, values: list[Any]) -> list[str | None]:
             f'{present_values[0]}; convert the column with astype("Int64") for the first, or '
             'astype("string") for the second',
         )
+    for value in present_values:
+        check_no_fraction(name, value)
     check_padding(name, texts)
     return texts
 
@@ -99,16 +113,6 @@ def check_noncanonical_column(name: str, values: list[Any]) -> None:
             )
 
 
-def check_version_column(name: str, values: list[Any]) -> None:
-    for value in values:
-        if is_float(value) and math.isfinite(value) and not is_integral_float(value):
-            raise NeurocutError(
-                "invalid_argument",
-                f'field "{name}": pandas reads both versions {value!s} and {value!s}0 as the '
-                f'float {value!s}; read the column as text, as with dtype={{"{name}": "string"}}',
-            )
-
-
 def is_float(value: Any) -> bool:
     return isinstance(value, float) or type(value).__name__ in NARROW_FLOAT_INTEGER_LIMITS
 
@@ -122,7 +126,6 @@ def convert_frame(
     has_field: Callable[[str], bool],
     is_verbatim: Callable[[str], bool],
     is_noncanonical: Callable[[str], bool],
-    is_version: Callable[[str], bool],
 ) -> list[Row]:
     columns = {name: list_column_values(column) for name, column in frame.items()}
     if len(columns) != len(frame.columns):
@@ -138,8 +141,6 @@ def convert_frame(
         columns[name] = format_verbatim_column(name, columns[name])
     for name in filter(is_noncanonical, columns):
         check_noncanonical_column(name, columns[name])
-    for name in filter(is_version, columns):
-        check_version_column(name, columns[name])
     return [dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)]
 
 
@@ -155,13 +156,12 @@ def iterate_rows(
     has_field: Callable[[str], bool] = lambda _name: False,
     is_verbatim: Callable[[str], bool] = lambda _name: False,
     is_noncanonical: Callable[[str], bool] = lambda _name: False,
-    is_version: Callable[[str], bool] = lambda _name: False,
 ) -> Iterator[Row]:
     """A level of a frame's index counts as a column if `has_field` holds for its name."""
     if isinstance(rows, Mapping | SparseRow):
         return iter([rows])
     if isinstance(rows, DataFrame):
-        return iter(convert_frame(rows, has_field, is_verbatim, is_noncanonical, is_version))
+        return iter(convert_frame(rows, has_field, is_verbatim, is_noncanonical))
     return map(copy_row, rows)
 
 
@@ -202,19 +202,25 @@ def convert_weights(weights: Iterable[object]) -> list[object]:
     return [None if value in (math.inf, -math.inf) else value for value in converted]
 
 
-def convert_field(
-    name: str,
-    value: Any,
-    is_canonical_category: Callable[[str], bool],
-    is_verbatim: Callable[[str], bool],
-) -> object:
-    """Like convert_value, but treats a float32 category as the gateway treats an FP32 tensor."""
-    if is_integral_float(value) and is_verbatim(name):
+def check_float_category(name: str, value: Any, rule: SpellingRule) -> None:
+    if rule == "verbatim" and is_integral_float(value):
         raise NeurocutError(
             "invalid_argument",
             f'verbatim field "{name}": the float {value!s} may be the category {int(value)} or '
             f"{value!s}; pass the text that the model was trained with",
         )
+    check_no_fraction(name, value)
+
+
+def convert_field(
+    name: str,
+    value: Any,
+    is_canonical_category: Callable[[str], bool],
+    get_spelling_rule: Callable[[str], SpellingRule | None],
+) -> object:
+    """Like convert_value, but treats a float category as the gateway treats a float tensor."""
+    if is_float(value) and (rule := get_spelling_rule(name)):
+        check_float_category(name, value, rule)
     converted = convert_value(name, value)
     limit = NARROW_FLOAT_INTEGER_LIMITS.get(type(value).__name__)
     if limit is None or converted is None or not is_canonical_category(name):
@@ -229,7 +235,9 @@ def convert_field(
 
 
 def encode_row(
-    row: Row, is_canonical_category: Callable[[str], bool], is_verbatim: Callable[[str], bool]
+    row: Row,
+    is_canonical_category: Callable[[str], bool],
+    get_spelling_rule: Callable[[str], SpellingRule | None],
 ) -> dict[str, object]:
     if isinstance(row, SparseRow):
         return {
@@ -241,7 +249,7 @@ def encode_row(
     return {
         name: value
         if type(value) in PLAIN_TYPES
-        else convert_field(name, value, is_canonical_category, is_verbatim)
+        else convert_field(name, value, is_canonical_category, get_spelling_rule)
         for name, value in row.items()
     }
 
@@ -249,7 +257,7 @@ def encode_row(
 def encode_rows(
     rows: Rows,
     is_canonical_category: Callable[[str], bool] = lambda _name: False,
-    is_verbatim: Callable[[str], bool] = lambda _name: False,
+    get_spelling_rule: Callable[[str], SpellingRule | None] = lambda _name: None,
 ) -> dict[str, object]:
     """Returns the member of a request body that holds `rows`, or no member if there is no row."""
     row_list = list(iterate_rows(rows))
@@ -258,5 +266,6 @@ def encode_rows(
     are_sparse = {isinstance(row, SparseRow) for row in row_list}
     if len(are_sparse) > 1:
         raise TypeError("rows must be all mappings or all SparseRow")
-    encoded_rows = [encode_row(row, is_canonical_category, is_verbatim) for row in row_list]
+    get_cached_rule = functools.cache(get_spelling_rule)
+    encoded_rows = [encode_row(row, is_canonical_category, get_cached_rule) for row in row_list]
     return {"inputs" if True in are_sparse else "transactions": encoded_rows}

@@ -108,7 +108,7 @@ bool IsSmallCodeSet(const ColumnProfile& column) {
 bool IsVersionColumn(const ColumnProfile& column) {
   const uint64_t max_count =
       HasFrequentValues(column) ? kMaxNamedVersionCount : kMaxCodeDistinctCount;
-  if (column.has_fraction && !column.has_only_integers && column.min_number >= 0 &&
+  if (column.has_fraction && !column.has_only_integers &&
       column.exact.distinct_count <= max_count && EndsWithVersionWord(column.name)) {
     return true;
   }
