@@ -7,7 +7,8 @@
 - **Fix.** Each limit is derived unless the file or an action names it, and a 0 lifts it. An export writes no derived value, and keeps the labels that were counted so far.
 - **Tests.** `test_feed_limit_is_derived_after_an_early_run_limit_and_a_resize`, which was an expected failure; `EachLimitStaysDerivedOrSetInAnEarlyExport`, `EarlyExportKeepsTheCountedLabels` and `LiftedLimitSurvivesAnExportAndKeepsTheFingerprint`.
   `ModelWithoutLimitsGetsThemOncePositiveRowsAreKnownToBeRare` required a stated limit in the export. It now requires that the exported model has that limit, and lowers no weight.
-- **A bug of the fix,** found by a model. With derived run limits and a lifted feed limit, an export omitted the present run (`ExportKeepsTheRunWithoutAFeedLimit`).
+- **Bugs of the fix,** found by two models. With derived run limits and a lifted feed limit, an export omitted the present and the longest run (`ExportKeepsTheRunWithoutAFeedLimit`).
+  `up --model` compared only fingerprints, and so ignored a 0 that was added to the file (`test_up_refuses_a_model_file_that_lifts_another_limit`).
 - **Cost.** A hand-written file with only some limits now gets the others, and so does an export in which `622ba7d2` omitted a lifted run limit. The rules of the limits are unchanged.
 
 | Rejected on paper | Why |

@@ -284,10 +284,11 @@ model::GuardSettings ExportGuardSettings(const model::ModelSettings& model_setti
     if (IsFieldSuspended(settings, record, index++)) exported.suspended_fields.push_back(name);
   }
   // A release without cluster version 5 cannot read the balance.
-  const bool has_balance = record.has_feed_balance() &&
-                           (GetFeedLimit(model_settings, record).burst_rows != 0 ||
-                            record.feed_balance().counted_positive_rows() != 0) &&
-                           GetClusterVersion(record) >= kClusterVersion5;
+  const bool uses_balance = GetFeedLimit(model_settings, record).burst_rows != 0 ||
+                            record.feed_balance().counted_positive_rows() != 0 ||
+                            GetRunLimits(model_settings, record) != exported.run_limits;
+  const bool has_balance =
+      record.has_feed_balance() && uses_balance && GetClusterVersion(record) >= kClusterVersion5;
   if (has_balance) exported.initial_feed_balance = ReadFeedBalance(record.feed_balance());
   // The export of a model without stated or derived limits gets no [guards] table.
   if (has_balance || GetRunLimits(model_settings, record) != model::LabelRunLimits{}) {

@@ -222,3 +222,15 @@ def test_rollback_to_the_untrained_model_restores_its_limit_on_good_rows(start_c
     cluster.run_client("rollback", to_version=0)
     assert find_refusal(gateway, "second", generate_rows(generator, 200), 100) is None
     assert gateway.fetch_json("/v1/guards")["feed_max_common_run"] == expected
+
+
+def test_up_refuses_a_model_file_that_lifts_another_limit(start_cluster, tmp_path):
+    model_text = MODEL_WITHOUT_GUARDS + "[guards]\nmax_negative_run = 0\n"
+    cluster = start_cluster(model_text)
+    cluster.stop()
+    edited_path = tmp_path / "edited.toml"
+    for edited_text in MODEL_WITHOUT_GUARDS, model_text + "feed_burst_rows = 0\n":
+        edited_path.write_text(edited_text)
+        with pytest.raises(AssertionError, match="other limits in"):
+            cluster.start(model=edited_path)
+    cluster.start(model=tmp_path / "model.toml")

@@ -219,6 +219,9 @@ TEST(DerivedLimitsTest, ExportKeepsTheRunWithoutAFeedLimit) {
   wire::Record record = MakeTrainedRecord(0.01, 1e6);
   record.mutable_label_run()->set_row_count(15'000);
   EXPECT_EQ(ExportSettings(settings, record).guards.initial_run.row_count, 15'000);
+  record.set_cluster_version(runtime::kClusterVersion5);
+  record.mutable_feed_balance()->set_longest_run_rows(15'000);
+  EXPECT_EQ(ExportSettings(settings, record).guards.initial_feed_balance.longest_run_rows, 15'000);
 }
 
 TEST(DerivedLimitsTest, EarlyExportKeepsTheCountedLabels) {

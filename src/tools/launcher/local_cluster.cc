@@ -94,8 +94,24 @@ Status CheckCompatibility(const LocalClusterOptions& options, const LocalCluster
                    model::LoadNetwork(*options.model, model::ParameterAccess::kSlicesOnly,
                                       installed->settings().defaults_version));
   ASSIGN_OR_RETURN(const std::string stored, GetOriginalFingerprint(cluster.paths, config));
-  if (std::to_string(given->GetFingerprint()) == stored) return OkStatus();
-  return make_conflict("--model " + *options.model, "another model");
+  if (std::to_string(given->GetFingerprint()) != stored) {
+    return make_conflict("--model " + *options.model, "another model");
+  }
+  // The fingerprint omits lifted limits. A resize stores those of `guards set` too.
+  const model::GuardSettings& guards = installed->settings().guards;
+  const model::GuardSettings& given_guards = given->settings().guards;
+  const bool is_resized = installed->GetFingerprint() != given->GetFingerprint();
+  const auto conflicts = [is_resized](uint64_t limit, bool is_lifted, bool is_given_lifted) {
+    return limit == 0 && is_lifted != is_given_lifted && (is_given_lifted || !is_resized);
+  };
+  if (conflicts(guards.run_limits[0], guards.lifts_run_limit[0], given_guards.lifts_run_limit[0]) ||
+      conflicts(guards.run_limits[1], guards.lifts_run_limit[1], given_guards.lifts_run_limit[1]) ||
+      conflicts(guards.feed_limit.burst_rows, guards.lifts_feed_limit,
+                given_guards.lifts_feed_limit)) {
+    return make_conflict("--model " + *options.model,
+                         "other limits in [guards], which only `neurocut guards set` changes");
+  }
+  return OkStatus();
 }
 
 Status ApplySettings(const LocalClusterOptions& options, LocalCluster& cluster) {
