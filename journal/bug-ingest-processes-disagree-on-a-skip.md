@@ -13,3 +13,15 @@
 | A rule in the coordinator for the names `kafka:...:skipped` | It would not serve other consumers. |
 
 **Cost.** A batch's header has one more producer id, and its admission one more lookup. The race remains until the upgrade to cluster version 5 is finalized, and with a process of an earlier release.
+
+## Before the finalization
+
+`test_skip_before_the_finalization_is_not_recorded_for_learned_offsets` is an expected failure. Cluster version 4 has no batch that depends on two producers, so either order of the two batches has a race or a crash that separates them.
+
+| Option | Outcome |
+|---|---|
+| Refuse a skip until the finalization | Built. `test_stream_continues_in_each_phase_of_an_upgrade` timed out at its skip. The last release has that option, and a stopped partition would force an upgrade to be finalized. |
+| Record no skip, as the last release | On paper: every replay would then learn the skipped rows, also with one process. |
+| Confirm the record after the claim, and stop a replay at an unconfirmed one | Not tried. It needs a third producer, and an option that learns such offsets. |
+
+What remains omits only rows that an operator has asked to skip.

@@ -12,3 +12,4 @@ Found by a model reading `ingest`.
 
 **Why that remains.** In `test_recreated_compacted_topic_with_the_same_key_is_found`, an expected failure, compaction has removed both messages whose fingerprints are stored, and each has a later one with its key. The original topic gives that evidence after ordinary
 compaction, and must pass. Any bounded number of fingerprints can be compacted away, so only Kafka's topic id decides, which librdkafka 2.0.2 does not expose.
+A later library [was tried and not kept](bug-ingest-truncation-after-leader-change.md); reading the id through it was not tried.

@@ -70,6 +70,8 @@ Until the first missing chargeback, a stream without chargebacks and a real fall
 has that same prefix with the probability e^(-K/F). The frauds' scores in `test_feed_limit.py` halve at K = 28, so a limit that prevents it refuses a fall to a tenth at its first gap in 6% of the cases,
 and later gaps add to that. `test_good_rows_whose_chargebacks_are_late_do_not_halve_the_scores_of_frauds` is therefore an expected failure. The alerts `LabelRunNearLimit` and `LabelsAllZero` report that case.
 
+The figure of about 160 frauds varies. With two other seeds, the refusal came after 2,600 good rows, and left 116 of 209 and 142 of 185 caught frauds. A resize before the stream changed neither.
+
 Likewise, chargebacks that are shuffled among 80% or 90% good rows are a sample of exactly the distribution that a rise of the rate by the same factor has. Any rule treats both alike,
 so it either learns both or refuses complete traffic. `test_backlog_among_mostly_good_rows_does_not_multiply_false_declines` shows it, and the alerts `LabelsInverted` and `ScoresShifted` report it.
 
