@@ -162,3 +162,12 @@ def test_padded_texts_are_refused_in_a_verbatim_field(verbatim_client):
         verbatim_client.score_rows(frame)
     expected = verbatim_client.score_rows([{"code": "1.10"}, {}]).logits
     assert verbatim_client.score_rows(frame["code"].str.strip().to_frame()).logits == expected
+
+
+@pytest.mark.parametrize("dtype", ["float32", "category", pd.SparseDtype("float32")])
+def test_float32_category_has_the_text_of_to_csv(client, dtype):
+    values = pd.Series([0.1, None, 7.3], dtype="float32").astype(dtype)
+    frame = pd.DataFrame({"customer": values, "amount": 5})
+    text_rows = list(csv.DictReader(frame.to_csv(index=False).splitlines()))
+    client.train_batch("floats", 0, frame, [1, 0, 1])
+    assert client.train_batch("floats", 0, text_rows, [1, 0, 1]).is_duplicate

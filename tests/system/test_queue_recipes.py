@@ -243,3 +243,17 @@ def test_first_offset_covers_an_undone_claim_of_the_released_consumer(start_clus
     cluster.run_client("rollback", to_version=0)
     assert queue.run_consumer(cluster, 0, "--undone=replay", "--first-offset=100") == ("", 60)
     assert queue.run_consumer(cluster, 5) == ("", 65)
+
+
+def test_consumer_keeps_the_spelling_of_versions(start_cluster, queue, tmp_path):
+    model = tmp_path / "model.toml"
+    features = (
+        'categorical = ["app", "os"]\nversions = ["app"]\nverbatim = ["os"]\nnumeric = ["sum"]'
+    )
+    model.write_text(f"[features]\n{features}\n[network]\nneurons = 2000\n")
+    cluster = start_cluster(model=model, servers=1)
+    queue.append_text('{"app": 2.10, "os": 2.0, "sum": 1.50, "fraud": 1.0}\n')
+    assert queue.run_consumer(cluster, 0) == ("", 1)
+    with Client(cluster.list_urls()) as client:
+        row = {"app": "2.10", "os": "2.0", "sum": 1.5}
+        assert client.train_batch("queue/offsets/0", 0, [row], [1], last_sequence=0).is_duplicate

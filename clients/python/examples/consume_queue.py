@@ -13,7 +13,9 @@ import itertools
 import json
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from decimal import Decimal
 from pathlib import Path
+from typing import Any
 
 from neurocut import Client, NeurocutError
 
@@ -95,6 +97,16 @@ class Consumer:
                 raise SystemExit(f"the queue ends before offset {offsets.start}; was it recreated?")
             yield from itertools.islice(lines, offsets.stop - offsets.start)
 
+    def parse_line(self, line: bytes) -> dict[str, Any]:
+        """A float would turn the version 2.10 into 2.1."""
+        row: dict[str, Any] = json.loads(line, parse_float=Decimal)
+        for name, value in row.items():
+            if isinstance(value, Decimal) and (
+                name == LABEL_FIELD or not self._client.get_spelling_rule(name)
+            ):
+                row[name] = float(value)
+        return row
+
     def send_lines(
         self,
         generation: int | str,
@@ -104,7 +116,7 @@ class Consumer:
         unless_claimed_by: int | str | None = None,
     ) -> None:
         """`unless_claimed_by` is a generation. With it, no offset is both learned and skipped."""
-        rows = [json.loads(line) for line in lines if line.strip()]
+        rows = [self.parse_line(line) for line in lines if line.strip()]
         labels = [row.pop(LABEL_FIELD) for row in rows]
         send_batch = functools.partial(
             self._client.train_batch,

@@ -180,7 +180,7 @@ class Client:
         With `explain`, each row gets up to that many reasons, and counts once more for each field.
         """
         copied_rows = list(self.iterate_rows(rows))
-        body = encode_rows(copied_rows, self._is_canonical_category, self._get_spelling_rule) | {
+        body = encode_rows(copied_rows, self._is_canonical_category, self.get_spelling_rule) | {
             "min_version": min_version,
             "timeout_ms": timeout_ms,
         }
@@ -335,6 +335,13 @@ class Client:
         """Returns whether the model lists `name` under `features.verbatim`."""
         return name in (self._get_cached_model(name)["features"] or {}).get("verbatim", ())
 
+    def get_spelling_rule(self, name: str) -> SpellingRule | None:
+        """Returns the key of the model's `features` under which `name` keeps trailing zeros."""
+        features = self._get_cached_model(name)["features"] or {}
+        if name in features.get("verbatim", ()):
+            return "verbatim"
+        return "versions" if name in features.get("versions", ()) else None
+
     def iterate_rows(self, rows: Rows) -> Iterator[Row]:
         """Returns a copy of each row. A frame's columns are converted for the model's fields."""
         return iterate_rows(
@@ -344,12 +351,6 @@ class Client:
     def _list_field_names(self, name: str | None = None) -> list[str]:
         features = self._get_cached_model(name)["features"]
         return [*features["categorical"], *features["numeric"]] if features else []
-
-    def _get_spelling_rule(self, name: str) -> SpellingRule | None:
-        features = self._get_cached_model(name)["features"] or {}
-        if name in features.get("verbatim", ()):
-            return "verbatim"
-        return "versions" if name in features.get("versions", ()) else None
 
     def _is_noncanonical_category(self, name: str) -> bool:
         features = self._get_cached_model(name)["features"] or {}
@@ -374,7 +375,7 @@ class Client:
 
     def _encode_rows(self, rows: Rows) -> dict[str, object]:
         return encode_rows(
-            self.iterate_rows(rows), self._is_canonical_category, self._get_spelling_rule
+            self.iterate_rows(rows), self._is_canonical_category, self.get_spelling_rule
         )
 
     def _send_request(

@@ -55,6 +55,10 @@ def list_column_values(column: Any) -> list[Any]:
     scalar_type = dtype.type
     if scalar_type.__name__ not in NARROW_FLOAT_INTEGER_LIMITS:
         return values
+    if hasattr(dtype, "fill_value"):
+        # to_csv widens a sparse column. A value that may be a rounded id keeps its type.
+        limit = NARROW_FLOAT_INTEGER_LIMITS[scalar_type.__name__]
+        return [float(value) if abs(value) < limit else value for value in values]
     # tolist widens every float to float64, which hides the precision of its column.
     return [scalar_type(value) if isinstance(value, float) else value for value in values]
 
