@@ -95,12 +95,40 @@ wire::ClusterReport Reporter::MakeReport(const wire::Record* head) const {
         !HasLogFromBeforeItsStart(node, *durable_version)) {
       entry.set_health(wire::NodeReport::LAGGING);
     }
+    if (std::string reason = DescribeBrokenLink(node); !reason.empty()) {
+      entry.set_health(wire::NodeReport::LAGGING);
+      entry.set_lag_reason(std::move(reason));
+    }
   }
   for (wire::NodeReport& entry : *report.mutable_nodes()) {
     entry.set_max_cluster_version(
         environment_.FindMaxClusterVersion(NodeId(entry.node())).value_or(0));
   }
   return report;
+}
+
+// Every majority of the healthy controllers must be able to commit and to answer version reads,
+// since an operator may stop the others.
+std::string Reporter::DescribeBrokenLink(NodeId controller) const {
+  const runtime::Topology& topology = environment_.topology();
+  for (const NodeId gateway : topology.gateways) {
+    if (reports_.IsReportingSteadily(gateway) &&
+        !reports_.links().AreConnected(gateway, controller)) {
+      return "a gateway has no link to it";
+    }
+  }
+  const wire::Heartbeat& heartbeat = peers_.GetHeartbeat(controller);
+  const runtime::ServerSet unreachable_nodes(heartbeat.failures().unreachable_nodes());
+  for (const NodeId peer : topology.ListControllers()) {
+    if (peers_.IsAlive(peer) && unreachable_nodes.Contains(peer)) {
+      return "no link to " + topology.GetName(peer);
+    }
+  }
+  if (!heartbeat.connectivity().covers_every_partition() &&
+      peers_.GetHeartbeat(environment_.self()).connectivity().covers_every_partition()) {
+    return "reaches no usable server of some partition";
+  }
+  return {};
 }
 
 // The majority that synced those versions may have included the controller's previous disk. A

@@ -48,6 +48,8 @@ class Reporter {
   };
 
   const char* GetPhase(const wire::Record* head) const;
+  // Empty unless a broken link keeps `controller` from standing in for another one.
+  std::string DescribeBrokenLink(NodeId controller) const;
   bool HasLogFromBeforeItsStart(NodeId controller, Version durable_version) const;
   void AddStepFigures(wire::ClusterReport& report) const;
   void AddServer(NodeId server, const wire::Record* head,

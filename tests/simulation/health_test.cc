@@ -44,6 +44,30 @@ bool HasCheckpointFile(Simulation& run, NodeId server, PartitionId partition,
       });
 }
 
+// With the coordinator stopped, each of these cuts would leave no majority that can serve.
+TEST(HealthTest, ControllerWithABrokenLinkIsNotHealthy) {
+  RunScenario({}, [](Simulation& run) {
+    const runtime::Topology& topology = run.cluster.topology();
+    std::vector<NodeId> followers = topology.ListControllers();
+    std::erase(followers, run.cluster.GetCoordinator());
+    const std::pair<std::vector<NodeId>, std::string> cases[] = {
+        {{topology.GetGateway(1)}, "a gateway has no link to it"},
+        {{followers[1]}, "no link to " + topology.GetName(followers[1])},
+        {topology.ListGroupMembers(PartitionId(1)), "reaches no usable server of some partition"}};
+    for (const auto& [peers, reason] : cases) {
+      run.cluster.network().AddCut({followers[0]}, peers, CutKind::kDrop, 4s);
+      run.cluster.network().AddCut(peers, {followers[0]}, CutKind::kDrop, 4s);
+      run.scheduler.RunFor(3s);
+      const wire::ClusterReport report = FetchReport(run);
+      EXPECT_EQ(report.nodes(followers[0].value()).health(), wire::NodeReport::LAGGING);
+      EXPECT_EQ(report.nodes(followers[0].value()).lag_reason(), reason);
+      EXPECT_EQ(report.nodes(report.coordinator()).health(), wire::NodeReport::HEALTHY);
+      run.scheduler.RunFor(1s);
+      PollUntilHealthy(run);
+    }
+  });
+}
+
 TEST(HealthTest, NodeThatEndedBeforeTheRequestIsNotHealthy) {
   RunScenario({}, [](Simulation& run) {
     // No step reveals the failure, and a power failure closes no link.
