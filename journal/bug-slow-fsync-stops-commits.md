@@ -44,5 +44,16 @@ Only a controller that waits for a transaction acts, so an idle follower costs n
 - **Rejected on paper.** Slowing a member's clock with `SIGSTOP` and `SIGCONT` needs no change to ordinary failover, but adds its period to every hop.
 - **Upgrades.** A controller of 622ba7d2 starts no election, so members get the long timeout only when they start in cluster version 5.
 
+## Elections beside a membership change
+
+A model asked whether `MsgTimeoutNow` is safe for a member that has not applied a committed membership change. In etcd 3.4.23's `raft/raft.go`, only `MsgHup` checks for that, and `MsgTimeoutNow` does not.
+We read the source and found no way to two leaders; nothing was run.
+
+- `etcdserver/raft.go` sends a follower's or candidate's messages only after it has applied the membership changes among the same round's committed entries. Votes are counted by the configuration at their arrival.
+  So an old configuration counts only if over 1 MB of committed entries, the limit of one round, precede the change.
+- Any quorum of any configuration is a majority of the controllers, and each controller runs one member at a time. A successor is added only after the old member has ended, by an entry on a majority of the other controllers.
+  If the old member voted for a candidate, one of the candidate's other voters, or the candidate, is in that majority. It then either refused that entry for its term, or has a longer log and refuses the vote.
+- The argument needs the old member to have ended. A replaced machine that still runs is outside it, until it learns of its replacement or its certificate is revoked. That case also needs the backlog of 1 MB.
+
 **Tests.** `ElectionTriggerTest` has the rules. `test_commits_go_on_when_every_fsync_becomes_slow` was an expected failure with a limit of 10 s for each batch, which the slowest run came close to.
 It now also asserts that no member is replaced. `test_failover_does_not_wait_for_the_election_timeout_of_etcd` replaces the two tests that a timeout shortens.
