@@ -8,7 +8,7 @@ Also recorded as `refused-batches-grow-log`. Found by a model testing disk fault
 **Cause.** A gateway wrote each batch, each resend and each rewrite to the logs, and only commits trim them. A controller that its own log had filled also could not write
 the records that permit a trim, so it failed again at every start.
 
-**Fix.** A gateway writes no segment once it has seen no new version for 2 s. Its batches wait there, within its existing limits, and get 504 as before.
+**Fix.** A gateway writes no segment once it has seen no new version for 2 s, or [4 s for a few small ones](bug-batch-misses-step-after-slow-commit.md). Its batches wait there, within its existing limits, and get 504 as before.
 A controller whose write fails removes its log files before it exits, if they all precede the fallback checkpoint. A majority has then committed without them.
 A restarted controller writes nothing until it has received a record, so that it knows that checkpoint.
 

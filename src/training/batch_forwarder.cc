@@ -273,15 +273,20 @@ Version BatchForwarder::GetKnownVersion() const {
 }
 
 // Only commits let the controllers trim their logs. Without them, batches wait here, so an outage
-// of any length adds only the segments of its first seconds.
+// of any length adds only the segments of its first seconds. A batch that waits for a slow commit
+// also misses the next step, so a few small ones are written for twice as long.
 bool BatchForwarder::AreCommitsStalled() {
   if (!versions_.snapshot().record) return true;
   const TimePoint now = environment_.GetTime();
   if (const Version version = GetKnownVersion(); version != last_known_version_) {
     version_change_time_ = last_known_version_ ? now : versions_.snapshot().current.committed_after;
     last_known_version_ = version;
+    written_byte_count_ = 0;
   }
-  return now > version_change_time_ + environment_.tuning().GetPropagationTimeout();
+  const uint64_t byte_count =
+      written_byte_count_ + small_queue_.unwritten_byte_count + large_queue_.unwritten_byte_count;
+  const int factor = byte_count <= kTargetSegmentBytes ? 2 : 1;
+  return now > version_change_time_ + factor * environment_.tuning().GetPropagationTimeout();
 }
 
 TimePoint BatchForwarder::WriteSegments() {
@@ -331,6 +336,7 @@ void BatchForwarder::WriteQueuedBatches(WriteQueue& queue) {
                                   finish_time - request.byte_count);
     requests.push_back(&request);
   }
+  written_byte_count_ += write_byte_count;
   const bool is_large_write = is_large_queue && write_byte_count >= kMinLargeBatchBytes;
   if (is_large_write) {
     const uint32_t lifetime_scale = EstimateLifetimeScale(write_byte_count);

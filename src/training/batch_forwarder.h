@@ -149,6 +149,7 @@ class BatchForwarder {
   Version outcome_version_;                 // The newest that the coordinator has named.
   std::optional<Version> last_known_version_;
   TimePoint version_change_time_ = kDistantPast;  // When last_known_version_ became known.
+  uint64_t written_byte_count_ = 0;               // Since then.
 };
 
 }  // namespace neurocut::training

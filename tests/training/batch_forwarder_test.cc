@@ -166,6 +166,23 @@ class BatchWriteTest : public testing::Test {
   std::vector<int> submission_counts_;  // Of each message.
 };
 
+TEST_F(BatchWriteTest, FewSmallBatchesAreWrittenDuringASlowCommit) {
+  // Returns whether a batch is written that arrives `delay` after the newest version.
+  const auto is_written = [&](Duration delay, size_t byte_count) {
+    ListWrittenSequences();
+    StoreSegments();
+    ListWrittenSequences();
+    environment_.AdvanceTime(delay);
+    TrainBatch("ledger", byte_count);
+    forwarder_.Advance();
+    return std::ranges::any_of(environment_.TakeMessages(),
+                               [](const auto& sent) { return sent.message.has_segment(); });
+  };
+  EXPECT_TRUE(is_written(3s, kSmallBytes));
+  EXPECT_FALSE(is_written(3s, 100'000));
+  EXPECT_FALSE(is_written(4500ms, kSmallBytes));
+}
+
 TEST_F(BatchWriteTest, OnlyAnotherProducersSmallBatchOvertakesALargeOne) {
   TrainBatch("wide", kLargeBytes);
   TrainBatch("wide", kSmallBytes);
