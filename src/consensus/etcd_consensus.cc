@@ -218,7 +218,11 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
         now - sample_start_time_ > kLateTransactionDelay + 4 * *sync_latency_) {
       sync_latency_.reset();
     }
-    gate_.SetElectionFields(late_start_time_.has_value(), sync_latency_);
+    // If most members lack CPU time, an election would only prolong the wait.
+    const Duration response_time = monitor_ ? monitor_->GetResponseTime(now) : Duration();
+    gate_.SetElectionFields(
+        late_start_time_.has_value(),
+        sync_latency_.transform([=](Duration latency) { return latency + response_time; }));
     if (!monitor_ || !gate_.IsSyncLatencyNeeded(now)) {
       if (now >= next_sample_time_) sync_latency_.reset();
     } else if (now >= next_sample_time_) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "runtime/consensus_register.h"
 
@@ -11,6 +12,9 @@ namespace {
 constexpr std::string_view kRemovalKey = "removal";
 constexpr Duration kBusyPollInterval = 25ms;
 constexpr Duration kIdlePollInterval = 250ms;
+constexpr Duration kPollPeakLifetime = 500ms;
+// With this response time, ElectionTrigger waits about as long as etcd itself.
+constexpr Duration kMaxResponseTime = 200ms;
 constexpr Duration kProgressCheckInterval = 2s;
 constexpr Duration kTransferDelay = 2s;
 // A request is lost if the leader changes, so the timeout starts low, and grows for slow disks.
@@ -33,8 +37,22 @@ TimePoint MemberMonitor::Advance(TimePoint now) {
                        (has_reconfiguration_work && !status_.requests_cold_start);
   const TimePoint poll_time = reply_time_ + (is_busy ? kBusyPollInterval : kIdlePollInterval);
   if (now < poll_time) return poll_time;
-  Send(EtcdRequest::EncodeStatus(), [this](const EtcdReply& reply) { HandleStatus(reply); });
+  poll_start_time_ = std::min(poll_start_time_, now);
+  Send(EtcdRequest::EncodeStatus(), [this](const EtcdReply& reply) {
+    std::ranges::rotate(polls_, polls_.end() - 1);
+    polls_.front() = {reply_time_, reply_time_ - std::exchange(poll_start_time_, kDistantFuture)};
+    HandleStatus(reply);
+  });
   return request_deadline_;
+}
+
+Duration MemberMonitor::GetResponseTime(TimePoint now) const {
+  if (!status_.is_serving) return {};
+  std::array polls = polls_;
+  std::ranges::sort(polls, {}, &Poll::duration);
+  const bool is_peak_recent = now - polls.back().reply_time < kPollPeakLifetime;
+  const Duration duration = (is_peak_recent ? polls.back() : polls[polls.size() / 2]).duration;
+  return std::min(std::max(duration, now - std::min(poll_start_time_, now)), kMaxResponseTime);
 }
 
 void MemberMonitor::Send(const EtcdRequest& request, Continuation on_success) {

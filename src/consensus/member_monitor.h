@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -29,10 +30,18 @@ class MemberMonitor {
   TimePoint progress_time() const { return progress_time_; }
   // Since when the member has known no raft leader, or kDistantFuture.
   TimePoint leader_loss_time() const { return leader_loss_time_; }
+  // How long the member takes for a request that needs no disk and no peer, as on a busy host. A
+  // single pause counts only until shortly after its end. It is 0 until the member serves, since a
+  // new one votes before it answers.
+  Duration GetResponseTime(TimePoint now) const;
   const Status& last_error() const { return last_error_; }
 
  private:
   using Continuation = std::move_only_function<void(EtcdReply)>;
+  struct Poll {
+    TimePoint reply_time;
+    Duration duration;
+  };
 
   // Calls `on_success` only. One request is open at a time; a failure ends the round.
   void Send(const EtcdRequest& request, Continuation on_success);
@@ -50,6 +59,8 @@ class MemberMonitor {
   bool has_new_reply_ = false;
   TimePoint request_deadline_;
   TimePoint reply_time_ = kDistantPast;
+  TimePoint poll_start_time_ = kDistantFuture;  // Of the first status request since a reply to one.
+  std::array<Poll, 3> polls_{};                 // The last answered ones, the newest first.
   TimePoint progress_time_;
   TimePoint leader_loss_time_ = kDistantFuture;
   // Since when this raft leader has not reached a rejoining controller that another voter reaches.

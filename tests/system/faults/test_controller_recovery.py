@@ -404,6 +404,21 @@ def test_end_of_a_cut_resets_the_connections_of_etcd_without_pidfd_getfd(create_
         raise TimeoutError("no connection was reset within 5 s of the end of the cut")
 
 
+def test_stall_of_every_etcd_member_causes_no_early_election(create_scenario):
+    """On a saturated host, such elections displaced each other until a cold start."""
+    cluster = start_cluster_of(create_scenario, FaultCluster, 3)
+    cluster.wait_until_healthy()
+    names = cluster.list_names("controller")
+    log_files = [cluster.get_log_file(name) for name in names]
+    with cluster.pause_processes([pid for name in names for pid in cluster.list_pids(name)[1:]]):
+        offsets = {path: len(path.read_text()) for path in log_files}
+        time.sleep(1.5)
+        text = "".join(path.read_text()[offset:] for path, offset in offsets.items())
+    wait_seconds = re.findall(r"no reply from etcd for ([\d.]+) s", text)
+    assert all(float(seconds) >= 1 for seconds in wait_seconds), text
+    check_training(cluster)
+
+
 def test_commits_go_on_when_every_fsync_becomes_slow(create_scenario):
     """A cold start on such disks takes over 30 s."""
     cluster = start_cluster_of(create_scenario, FaultCluster, 3)
