@@ -3,8 +3,10 @@
 import os
 import signal
 import subprocess
+import time
 
 import pytest
+from harness.namespaces import NamespaceCluster
 from harness.processes import wait_until
 from harness.workload import make_batch
 from known_issue import (
@@ -73,3 +75,25 @@ def test_commits_go_on_when_every_fsync_takes_seconds(configure_cluster, resourc
             ),
             "no batch was acknowledged for 45 s",
         )
+
+
+def test_status_shows_a_blocked_etcd_peer_port(configure_cluster):
+    """One of these pairs has both raft followers, which need each other once the leader stops."""
+    cluster = configure_cluster(NamespaceCluster)
+    cluster.start()
+
+    def is_healthy():
+        nodes = cluster.get_gateway().get_status()["nodes"]
+        return {node["health"] for node in nodes} == {"healthy"}
+
+    for indices in (1, 2), (0, 2), (0, 1):
+        cluster.wait_until_healthy()
+        names = [f"controller-{index}" for index in indices]
+        for receiver, sender in names, names[::-1]:
+            host, port = cluster.nodes[sender]["host"], cluster.nodes[receiver]["etcd_port"] + 1
+            rule = f"type filter hook input priority 0; ip saddr {host} tcp dport {port} drop;"
+            cluster.run_nft(receiver, f"table ip ports {{ chain input {{ {rule} }}; }}")
+        time.sleep(8)
+        check_promise(not poll_condition(is_healthy, 3), f"{names} count as healthy")
+        for name in names:
+            cluster.run_nft(name, "delete table ip ports")
