@@ -9,6 +9,7 @@
   `ModelWithoutLimitsGetsThemOncePositiveRowsAreKnownToBeRare` required a stated limit in the export. It now requires that the exported model has that limit, and lowers no weight.
 - **Bugs of the fix,** found by two models. With derived run limits and a lifted feed limit, an export omitted the present and the longest run (`ExportKeepsTheRunWithoutAFeedLimit`).
   `up --model` compared only fingerprints, and so ignored a 0 that was added to the file (`test_up_refuses_a_model_file_that_lifts_another_limit`).
+  Refusing that also refused the unchanged file of a cluster that `622ba7d2` had resized, so after a resize it is a warning.
 - **Cost.** A hand-written file with only some limits now gets the others, and so does an export in which `622ba7d2` omitted a lifted run limit. The rules of the limits are unchanged.
 
 | Rejected on paper | Why |

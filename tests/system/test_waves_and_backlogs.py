@@ -224,7 +224,7 @@ def test_rollback_to_the_untrained_model_restores_its_limit_on_good_rows(start_c
     assert gateway.fetch_json("/v1/guards")["feed_max_common_run"] == expected
 
 
-def test_up_refuses_a_model_file_that_lifts_another_limit(start_cluster, tmp_path):
+def test_up_refuses_a_model_file_that_lifts_another_limit(start_cluster, tmp_path, generator):
     model_text = MODEL_WITHOUT_GUARDS + "[guards]\nmax_negative_run = 0\n"
     cluster = start_cluster(model_text)
     cluster.stop()
@@ -234,3 +234,8 @@ def test_up_refuses_a_model_file_that_lifts_another_limit(start_cluster, tmp_pat
         with pytest.raises(AssertionError, match="other limits in"):
             cluster.start(model=edited_path)
     cluster.start(model=tmp_path / "model.toml")
+    assert find_refusal(cluster.get_gateway(), "live", generate_rows(generator, 10), 10) is None
+    cluster.stop()
+    cluster.start(partitions=2, servers=2)
+    cluster.stop()
+    assert "Warning: unlike" in cluster.start(model=edited_path).stderr

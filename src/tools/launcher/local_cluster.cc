@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/bytes.h"
+#include "base/notes.h"
 #include "base/thread_pool.h"
 #include "cluster/credential_files.h"
 #include "cluster/deployment.h"
@@ -97,20 +98,20 @@ Status CheckCompatibility(const LocalClusterOptions& options, const LocalCluster
   if (std::to_string(given->GetFingerprint()) != stored) {
     return make_conflict("--model " + *options.model, "another model");
   }
-  // The fingerprint omits lifted limits. A resize stores those of `guards set` too.
+  // The fingerprint omits lifted limits.
   const model::GuardSettings& guards = installed->settings().guards;
   const model::GuardSettings& given_guards = given->settings().guards;
-  const bool is_resized = installed->GetFingerprint() != given->GetFingerprint();
-  const auto conflicts = [is_resized](uint64_t limit, bool is_lifted, bool is_given_lifted) {
-    return limit == 0 && is_lifted != is_given_lifted && (is_given_lifted || !is_resized);
-  };
-  if (conflicts(guards.run_limits[0], guards.lifts_run_limit[0], given_guards.lifts_run_limit[0]) ||
-      conflicts(guards.run_limits[1], guards.lifts_run_limit[1], given_guards.lifts_run_limit[1]) ||
-      conflicts(guards.feed_limit.burst_rows, guards.lifts_feed_limit,
-                given_guards.lifts_feed_limit)) {
-    return make_conflict("--model " + *options.model,
-                         "other limits in [guards], which only `neurocut guards set` changes");
+  if (guards.lifts_run_limit == given_guards.lifts_run_limit &&
+      guards.lifts_feed_limit == given_guards.lifts_feed_limit) {
+    return OkStatus();
   }
+  constexpr std::string_view kOtherLimits =
+      "other limits in [guards], which only `neurocut guards set` changes";
+  if (installed->GetFingerprint() == given->GetFingerprint()) {
+    return make_conflict("--model " + *options.model, kOtherLimits);
+  }
+  // A resize stores the results of `guards set`, and one of release 622ba7d2 omits a limit of 0.
+  PrintNote(fmt::format("Warning: unlike {}, the cluster has {}", *options.model, kOtherLimits));
   return OkStatus();
 }
 
