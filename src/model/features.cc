@@ -161,6 +161,10 @@ Status FeatureEncoder::ParseAndAddText(const Field& field, std::string_view text
     return OkStatus();
   }
   ASSIGN_OR_RETURN(const WrittenTime written_time, ParseWrittenTime(text));
+  if (written_time.has_malformed_offset && field.time_zone && !field.has_local_offsets) {
+    return absl::InvalidArgumentError(
+        "the time has a malformed offset; expected Z, or one such as +05:30");
+  }
   const TimeOfWeek time = written_time.ComputeTimeOfWeek(field.time_zone, field.has_local_offsets);
   uint64_t hash = HashPart(field, Part::kWeekday, time.weekday);
   AddConnectedInput(hash, field.weight, row);

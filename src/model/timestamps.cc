@@ -26,6 +26,8 @@ bool StartsWithPattern(std::string_view text, std::string_view pattern) {
 // Accepts the spellings of ParseUtcOffset, and those that programs write by hand.
 std::optional<std::chrono::minutes> ParseOffsetSuffix(std::string_view suffix) {
   std::string text(suffix.substr(suffix.find_first_not_of(' ')));
+  // Go repeats an offset that has no abbreviation, as in "-0300 -03".
+  text.resize(std::min({text.find(" +"), text.find(" -"), text.size()}));
   // URL decoding turns a plus sign into a space.
   if (StartsWithPattern(text, "00:00") || StartsWithPattern(text, "0000")) text.insert(0, "+");
   if (text.size() == 2 || text.find(':') == 2) text.insert(1, "0");
@@ -64,9 +66,9 @@ std::optional<WrittenTime> ParseIsoTime(std::string_view text) {
   const size_t suffix_offset = text.find_first_of("+- Z", kTimePattern.size());
   if (suffix_offset == std::string_view::npos) return time;
   const std::optional<std::chrono::minutes> offset = ParseOffsetSuffix(text.substr(suffix_offset));
-  if (!offset) return std::nullopt;
+  time.has_malformed_offset = !offset;
   // Some programs append a Z to a time that has an offset.
-  if (offset->count() != 0) time.is_utc = false;
+  if (offset && offset->count() != 0) time.is_utc = false;
   if (!time.is_utc) time.offset = offset;
   return time;
 }

@@ -29,6 +29,7 @@ struct WrittenTime {
   bool has_hour = true;
   bool is_utc = false;  // A Unix time, or one that ends in Z or UTC.
   std::optional<std::chrono::minutes> offset;
+  bool has_malformed_offset = false;  // Such a time cannot be converted to a zone.
 };
 
 // Like CanonicalizeCategory, but a Unix time in float notation becomes an integer.

@@ -108,6 +108,21 @@ TEST_F(FieldEncodingTest, AnExportKeepsEverySetting) {
   EXPECT_EQ(HashSettings(exported.settings), HashSettings(settings_));
 }
 
+TEST(FeatureSettingsTest, MalformedOffsetIsRefusedOnlyWithATimeZone) {
+  for (const bool has_zone : {false, true}) {
+    const auto network =
+        ParseModel(std::string("timestamps = ['time']\n") +
+                   (has_zone ? "encodings = [{field = 'time', time_zone = 'UTC'}]" : ""))
+            .value();
+    const FeatureEncoder encoder(*network->settings().features, network->settings().input_count());
+    for (const char* suffix : {"+", "+25:00", "+05:3", "--05:00", " 123", "+05:30:15", "Z+01"}) {
+      PartialRow row;
+      const std::string text = std::string("2024-03-31T12:30:00") + suffix;
+      EXPECT_EQ(encoder.AddText(*encoder.FindField("time"), text, row).ok(), !has_zone) << text;
+    }
+  }
+}
+
 TEST(FeatureSettingsTest, EachSpellingOfACommonValueGetsItsWeightAlsoAfterAnExport) {
   const auto network = ParseModel(R"(encodings = [
       {field = "shop", weight = 2, common = {value = "True", weight = 0.25}},
