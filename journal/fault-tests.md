@@ -156,6 +156,8 @@ against 2.7 and 1.9 ms. It had no TLS, namespaces or faults, so that comparison 
   `overloaded`, and the limit then sheds up to 90% without restoring the latency. The small socket buffers and the
   replaced zone get `stale_version`, as attempts take 1 to 1.7 s. The attempt timeout is three times the typical
   duration, so a split can come too late for freshness. All three pass alone on 2 cores.
+  On be53d452, with one core for each cluster on a busy machine, all three passed in each of four runs. With half a core, the drain failed in eight of eight runs, and the small buffers had not
+  finished when the runs were ended after 200 s. CI gives each cluster four cores, and neither retries these cases nor allows them a refused score.
 
 ## Measurements of 69433d9 and 8edea9c
 
