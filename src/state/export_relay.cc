@@ -4,6 +4,7 @@
 
 #include "model/directory/model_file.h"
 #include "replication/lineage.h"
+#include "runtime/server_set.h"
 
 namespace neurocut::state {
 namespace {
@@ -70,9 +71,12 @@ void ExportRelay::Export(wire::ExportRequest request,
   }
   std::ranges::stable_partition(call.candidates,
                                 [this](NodeId node) { return !failed_nodes_.contains(node); });
-  if (const auto& record = versions_.snapshot().record; checks_scrub && record) {
-    std::ranges::stable_partition(
-        call.candidates, [&](NodeId node) { return node == NodeId(record->coordinator()); });
+  // Servers outside the view may be silent, and so many that asking them outlasts the deadline.
+  if (const auto& record = versions_.snapshot().record) {
+    const runtime::ServerSet view(record->view());
+    std::ranges::stable_partition(call.candidates, [&](NodeId node) {
+      return checks_scrub ? node == NodeId(record->coordinator()) : view.Contains(node);
+    });
   }
   call.request = std::move(request);
   call.on_reply = std::move(on_reply);

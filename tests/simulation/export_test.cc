@@ -70,6 +70,18 @@ TEST(ExportTest, ContinuesOnTheLastReplicaAndGateway) {
   });
 }
 
+TEST(ExportTest, AsksTheViewBeforeManySilentServers) {
+  const auto run_scenario = [](Simulation& run) {
+    std::vector<NodeId> servers = run.cluster.topology().servers();
+    servers.resize(servers.size() - 2);
+    for (const NodeId server : servers) run.cluster.Kill(server, Crash::kProcess, 1h);
+    run.scheduler.RunFor(3s);
+    ExpectExportedVersion(run, CallExport(run, {}).value());
+    for (const NodeId server : servers) run.cluster.Start(server);
+  };
+  RunScenario({.partition_count = 1, .replica_count = 24}, run_scenario, /*default_seed_count=*/1);
+}
+
 TEST(ExportTest, ContinuesOnAnotherReplicaAfterABitFlip) {
   RunScenario({.replica_count = 2}, [](Simulation& run) {
     const wire::ExportReply start = CallExport(run, {}).value();
