@@ -15,3 +15,6 @@ Found by a model testing the known issues.
 
 - **Tests.** `SlowReplicasGetNoBatchRejectedForItsMemory` runs in CI, and `test_slow_replica_does_not_get_a_valid_batch_413` stays manual. The former injects the servers' reports, because in the simulator's small models the deltas reach the budget before the gradients.
 - **Cost.** With replicas, an oversized batch takes one more attempt. That attempt runs at the speed of the slowest trainer. Routers of 622ba7d2 ignore the field.
+
+**Uneven pass counts.** A model that checked its record of requests got that 413 in 6 of 23 takeovers during a batch near the limit. Equal weights did not make the shares equal: with 1 or 4 passes, the middle one of three replicas got all or half of the rows.
+The pass count of that attempt is now a multiple of each group's number of trainers (`UnevenPassCountGetsNoBatchRejectedForItsMemory`).

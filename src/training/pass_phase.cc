@@ -1,6 +1,7 @@
 #include "training/pass_phase.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "dataflow/work_limit.h"
@@ -12,6 +13,23 @@ namespace {
 
 // The mean over the passes. It bounds the servers' memory, and the work that slow servers cause.
 constexpr size_t kMaxExecutionsPerPass = 4;
+// With this many passes, one more for some replicas hardly matters.
+constexpr size_t kMaxPassCountMultiple = 120;
+
+// Equal weights give equal shares only if each group's number of trainers divides the pass count.
+size_t RoundUpToEqualShares(const runtime::Topology& topology, const AttemptPlan& plan,
+                            size_t pass_count) {
+  size_t multiple = 1;
+  for (PartitionId partition; partition.value() < topology.partition_count;
+       partition = partition.GetNext()) {
+    const auto trainer_count = std::ranges::count_if(
+        plan.view.ListGroupMembers(topology, partition),
+        [&](NodeId server) { return plan.server_weights[server.value()] != 0; });
+    multiple =
+        std::min(std::lcm(multiple, std::max<size_t>(trainer_count, 1)), kMaxPassCountMultiple);
+  }
+  return (pass_count + multiple - 1) / multiple * multiple;
+}
 
 }  // namespace
 
@@ -33,9 +51,11 @@ PassPhase::PassPhase(runtime::Environment& environment, const model::ModelSettin
   // A pass then reads few segments.
   std::ranges::stable_sort(
       slices, {}, [&](const BatchSlice& slice) { return plan.batches[slice.batch_index].segment; });
-  const size_t pass_count =
+  size_t pass_count =
       ChoosePassCount(environment.tuning(), SumSizes(plan.batches), plan.routers.size(),
                       environment.topology().partition_count, plan.has_backlog);
+  if (plan.has_equal_weights)
+    pass_count = RoundUpToEqualShares(environment.topology(), plan, pass_count);
   std::vector<PassPlan> plans = PlanPasses(slices, pass_count);
   positions_ = AssignPositions(plan.router_positions, plans.size());
   AddPasses(std::move(plans));

@@ -257,6 +257,29 @@ TEST_P(ThreeReplicaLongBatchTest, SlowReplicasGetNoBatchRejectedForItsMemory) {
   EXPECT_EQ(counters.acknowledged_batch_count, 1);
 }
 
+// A server reports that it is over the budget unless the replicas can have equally many passes.
+TEST_P(ThreeReplicaLongBatchTest, UnevenPassCountGetsNoBatchRejectedForItsMemory) {
+  StartCluster(MakeDenseModel(/*layer_count=*/2, /*layer_size=*/100), {});
+  run_->history.AllowAnyRejection();
+  std::map<wire::AttemptId, size_t> pass_counts;
+  run_->cluster.set_interceptor([&](NodeId, NodeId, wire::Envelope& message) {
+    if (message.has_training_request()) {
+      pass_counts[message.training_request().attempt()] += message.training_request().passes_size();
+    }
+    const auto has_uneven_passes = [&](const wire::AttemptId& attempt) {
+      return pass_counts[attempt] % GetParam() != 0;
+    };
+    if (has_uneven_passes(message.server_status().attempt_progress().attempt())) {
+      message.mutable_server_status()->mutable_attempt_progress()->set_exceeded_memory_budget(1);
+    }
+    return !message.has_prepare() || !has_uneven_passes(message.prepare().first_attempt());
+  });
+  for (const uint32_t row_count : {6, 40, 100}) {
+    EXPECT_EQ(SendBatches({MakeBatch(row_count)}).acknowledged_batch_count, 1) << row_count;
+  }
+  run_->cluster.set_interceptor(nullptr);
+}
+
 // The old values of committed steps share the memory budget.
 class ConsecutiveStepsTest : public LongBatchTest {
  protected:
