@@ -17,3 +17,8 @@
 | A key that lists the derived limits | It was first assumed to be necessary. `622ba7d2` refuses unknown keys, so a resize before the finalization would lose either the limit or the way back. |
 | Default values in an early export | The negative run depends on the rate, and a stated feed limit lowers weights in cluster version 4. |
 | The zeros in the fingerprint | Nodes of two releases would compute different ones for a stored file. |
+
+`guards set --feed-burst-rows` also stored the derived interval, which then no longer followed the rate. It now does so only for the weights of cluster version 4 (`IntervalFollowsTheRateAfterTheBurstRowsAreSet`).
+
+**Open.** A model found that an export of cluster version 4 drops the counted labels, so a model without `base_rate_bias` has no limits until 100 more frauds (`KnownIssueExportOfClusterVersion4DropsTheCountedLabels`).
+`622ba7d2` refuses a key for the counts. Stating the derived limits was the earlier design, and lowered weights. Carrying the counts in the applied batch table, whose unknown fields that release ignores, was not tried.

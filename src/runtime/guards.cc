@@ -306,9 +306,11 @@ StatusOr<wire::Guards> ChangeGuards(const model::ModelSettings& model_settings,
   // weights by a stored feed limit.
   model::LabelRunLimits limits = GetConfiguredRunLimits(settings, record);
   const bool changes_feed_limit = request.has_feed_burst_rows() || request.has_feed_interval_rows();
-  model::FeedLimit feed_limit = request.has_feed_burst_rows()
-                                    ? GetFeedLimit(model_settings, record)
-                                    : GetConfiguredFeedLimit(settings, record);
+  // The weights of cluster version 4 use the stored interval_rows, so they need the derived value.
+  const bool stores_interval =
+      request.feed_burst_rows() != 0 && GetClusterVersion(record) < kClusterVersion5;
+  model::FeedLimit feed_limit = stores_interval ? GetFeedLimit(model_settings, record)
+                                                : GetConfiguredFeedLimit(settings, record);
   if (!changes_fields) {
     RETURN_IF_ERROR(ChangeRunLimits(request, limits));
     RETURN_IF_ERROR(ChangeFeedLimit(request, feed_limit));

@@ -224,6 +224,27 @@ TEST(DerivedLimitsTest, ExportKeepsTheRunWithoutAFeedLimit) {
   EXPECT_EQ(ExportSettings(settings, record).guards.initial_feed_balance.longest_run_rows, 15'000);
 }
 
+TEST(DerivedLimitsTest, IntervalFollowsTheRateAfterTheBurstRowsAreSet) {
+  const model::ModelSettings settings{.has_base_rate_bias = true};
+  wire::Record record = MakeTrainedRecord(0.01, 1e6);
+  record.set_cluster_version(runtime::kClusterVersion5);
+  wire::AdminRequest request;
+  request.set_kind(wire::AdminRequest::SET_RUN_LIMITS);
+  request.set_feed_burst_rows(50);
+  *record.mutable_guards() = runtime::ChangeGuards(settings, record, request).value();
+  record.MergeFrom(MakeTrainedRecord(0.001, 1e6));
+  EXPECT_NEAR(runtime::GetFeedLimit(settings, record).interval_rows, 3996, 2);
+}
+
+TEST(DerivedLimitsTest, KnownIssueExportOfClusterVersion4DropsTheCountedLabels) {
+  wire::Record record;
+  runtime::SetFeedBalance(record, {.counted_rows = 20'000, .counted_positive_rows = 200});
+  ASSERT_EQ(runtime::GetFeedLimit({}, record).burst_rows, 20);
+  const model::ModelSettings exported = ExportSettings({}, record);
+  runtime::SetFeedBalance(record, exported.guards.initial_feed_balance);
+  EXPECT_EQ(runtime::GetFeedLimit(exported, record).burst_rows, 0);
+}
+
 TEST(DerivedLimitsTest, EarlyExportKeepsTheCountedLabels) {
   wire::Record record;
   record.set_cluster_version(runtime::kClusterVersion5);
