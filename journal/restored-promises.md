@@ -12,7 +12,7 @@ CI also passed with skipped tests. Another model checked each item against the c
 | One failed node: no commit gap of 1 s, no refused score | Restored. Simulated gaps were 50 to 176 ms in 24 cases. Real ones were 171 to 278 ms in five cases on three busy cores, without a refusal. | `AvailabilityTest`; `GatewayFailureTest`, new |
 | An empty server rejoins in 10 s; scores return 30 s after every process is killed | Restored for partitions of the benchmark's size; the old page too said that larger ones take longer. The slowest of 32 simulated recoveries took 4.1 s, and real ones 0.8 and 2.5 s. An aged partition of 250 million connections needs 16.9 s. | `RecoveryTimeTest`, new |
 | Never a wrong score | Restored. Undetected memory errors are known issues again. | `BitFlipTest` |
-| Service continues "whatever else has failed" | Restored, with a link to the open outages | `availability_test.cc` |
+| Service continues "whatever else has failed" | Restored. The open outages are known issues. | `availability_test.cc` |
 | `is_fresh` is false within 2 s | Restored | `LivenessChecker::CheckStatus` |
 | The producer of a failing batch is refused for 10 s | Restored | `ProducerOfAFailingBatchIsRefusedForTenSeconds`, new |
 | A step that changes a corrupt cell does not commit | Restored, and it also holds for a read | `BitFlipTest` |
@@ -71,10 +71,10 @@ All are restored.
 | An empty row | It gets a score unless a field is required. |
 | `ok-to-stop` | It checks only that enough nodes are healthy, so it suits restarts that keep the disks. |
 | Exit code 0 of `train` | Overlapping files had been fixed. Rounded ids are linked. |
-| One healthy server a group suffices | Links to the open outages |
+| One healthy server a group suffices | The promise stays, and the start of its page names the known issues as exceptions. |
 | Failing servers refuse no valid batch | The changelog links to the open case. |
-| No request delays others' scores | Links to the export's row |
-| An interrupted admin action | Both pages give the bound: no effect after a later action, or after 20 s. |
+| No request delays others' scores | The promise stays, and the export is a known issue. A first version put the export into the promise, which a reviewing model rightly called a weakening. |
+| An interrupted admin action | Both pages give the bounds: about a second, and for a delayed request 20 s or the next action. |
 | Undone rows | Consumers do not replay them, and a new run of `train` does. |
 | Each known issue has a test | See below. The README no longer says "each". |
 | `1.50` | The table says that it needs a `decimal` field. |
