@@ -1,6 +1,6 @@
 # With three replicas, accepted batches take twice the memory budget
 
-A model that checked its record of requests against the promises found it. **It is partly fixed.** 622ba7d2 has it too.
+A model that checked its record of requests against the promises found it. **It is open.** 622ba7d2 has it too.
 
 **How it shows.** One partition of 37 million connections gets four batches of 240 rows. With three replicas all get 200, and each server grows by 1.2 to 1.4 GB, against a budget of 591 MB.
 One replica answers 413 and grows by 563 MB. Batches of 10 rows take 498 MB.
@@ -27,7 +27,7 @@ The finder also suspected `ShardRelay`, but it retains no message over 2 MiB.
 
 Neither comes near the budget, and both add work before the commit, so neither was kept. Doubling the estimate was not tried: it would refuse batches that are accepted now, and bound neither the passes nor the overlap.
 
-**Second attempt.** A trace of the heap and of the estimate at each phase and each dropped attempt showed other causes than the links' buffers. One run each, with each change added to the earlier ones:
+**Second attempt,** commit 5ee750dd, which was reverted. A trace of the heap and of the estimate at each phase and each dropped attempt showed other causes than the links' buffers. One run each, with each change added to the earlier ones:
 
 | Change | Largest growth, MB |
 |---|---|
@@ -39,9 +39,18 @@ Neither comes near the budget, and both add work before the commit, so neither w
 
 Raising the estimate to 40 bytes a change was rejected, since it refuses batches that were accepted. All four batches still get 200.
 
-**What remains.** The peak is 17% above the budget. With two clusters on three cores, one server reached 751 MB in its first batch, and the test exceeded its tolerance of 25% in one run beside other tests.
-Neither was traced. Without a history nothing limits the traces, which grow with a replica's share of the rows; a fix must limit the passes in flight by their memory. Idle line copies and freed heap are in no estimate either.
+Those runs had three replicas with one thread each. On overloaded cores one server still reached 751 MB.
 
-**Cost.** The four batches took 33 and 38 s, against 34 s, on a busy machine. An attempt that retains too much loses its first half second and its repeated passes. A trim blocks the server's thread; that was not measured.
+**Why it was reverted.** A model testing it used two replicas with two threads each, and batches of 60, 120 and 180 rows, on a busy machine:
 
-**Tests.** `test_replicated_steps_stay_within_the_memory_budget`, which CI omits, now also requires status 200, and is an expected failure without any tolerance. `LargeStepIsIntactAlthoughItsRecordsAreReleased` guards the step writer.
+| Build | Growth against a budget of 576, MB | Seconds |
+|---|---|---|
+| Before | 1,330 to 1,900 | 19, 19, 20 |
+| The attempt | 1,060 to 1,500 | 25, 34, 74, 75, 91 |
+
+More servers were removed for not answering a ping. A trim blocked the server's thread for up to 259 ms, but three side-by-side runs on three cores were as slow without the trims and the release of pages, or were simply overloaded.
+The other suspect is the repetition without retention, which cannot go on without a stalled replica. That was not traced.
+
+A fix must also limit the passes in flight by the memory of their traces, which nothing bounds.
+
+**Test.** `test_replicated_steps_stay_within_the_memory_budget`, an expected failure that CI omits.

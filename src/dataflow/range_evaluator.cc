@@ -322,15 +322,6 @@ void RangeEvaluator::ComputeBackwardSlice(int64_t time_budget, engine::GradientT
   }
 }
 
-uint64_t RangeEvaluator::GetTraceBytes() const {
-  uint64_t byte_count = 0;
-  for (const Layer& layer : layers_) {
-    byte_count += layer.output.neurons.items.size() * sizeof(engine::ActiveNeuron) +
-                  layer.output.connections.size() * sizeof(engine::TracedConnection);
-  }
-  return byte_count;
-}
-
 uint64_t RangeEvaluator::CountActive(size_t layer) const {
   uint64_t count = 0;
   for (uint32_t row = row_begin_; row < row_end_; ++row) {

@@ -49,8 +49,6 @@ class alignas(engine::kCacheLineBytes) RangeEvaluator {
   bool is_complete() const { return finished_layer_count_ == layers_.size(); }
   // See PassResult::work.
   uint64_t work() const { return work_; }
-  // Of the neurons and connections that the backward hop needs.
-  uint64_t GetTraceBytes() const;
   std::string TakeReturnedLists() { return std::move(returned_lists_); }
 
   // `time_budget` is in the unit of engine::kSliceWork.

@@ -319,12 +319,6 @@ uint32_t StageEvaluator::stage_index() const { return state_->stage.header.stage
 
 uint64_t StageEvaluator::work() const { return state_->work; }
 
-uint64_t StageEvaluator::GetTraceBytes() const {
-  uint64_t byte_count = 0;
-  for (const RangeEvaluator& range : state_->ranges) byte_count += range.GetTraceBytes();
-  return byte_count;
-}
-
 StatusOr<bool> StageEvaluator::ComputeSlice(engine::Workspace& workspace) {
   State& state = *state_;
   NEUROCUT_CHECK(state.phase != Phase::kAwaitingBackward && state.phase != Phase::kFinished);

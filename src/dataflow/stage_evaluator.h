@@ -30,8 +30,6 @@ class StageEvaluator {
   uint32_t stage_index() const;
   // Of the forward hop so far, in the unit of PassResult's work.
   uint64_t work() const;
-  // The memory that the complete forward hop keeps for the backward hop.
-  uint64_t GetTraceBytes() const;
 
   // Computes about 0.3 ms of the present hop on each thread, and returns true once it is complete.
   // Fails with kDataLoss on a request that turns out to be malformed.

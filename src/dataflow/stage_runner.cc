@@ -8,15 +8,6 @@
 namespace neurocut::dataflow {
 namespace {
 
-// Adds the size of the trace to `gradients` for as long as `task` exists.
-void ChargeTrace(StageTask& task, const AttemptGradients& gradients) {
-  const uint64_t byte_count = task.evaluator->GetTraceBytes();
-  *gradients.trace_bytes += byte_count;
-  task.trace_charge.reset(
-      static_cast<const void*>(nullptr),
-      [sum = gradients.trace_bytes, byte_count](const void*) { *sum -= byte_count; });
-}
-
 void AddAnsweredTask(const StageTask& task, AttemptGradients& gradients) {
   if (!task.retained_task_id) {
     ++gradients.backward_count;
@@ -24,7 +15,6 @@ void AddAnsweredTask(const StageTask& task, AttemptGradients& gradients) {
   }
   gradients.last_table_size = task.gradient_sums->GetTableSize();
   gradients.retained_table_size_sum += gradients.last_table_size;
-  gradients.unanswered_sums.erase(*task.retained_task_id);
   // A repeated request has the same sums.
   if (gradients.retained_sums.try_emplace(*task.retained_task_id, task.gradient_sums).second) {
     gradients.retained_bytes += task.gradient_sums->GetSealedBytes();
@@ -97,7 +87,6 @@ void StageRunner::HandleBackwardRequest(const StageTask::Key& key, wire::StageRe
     task.retained_task_id = MakeTaskId(request.rank(), request.call_index());
     task.gradient_sums = std::make_shared<engine::GradientAccumulator>(task.context.partition,
                                                                        gradients->last_table_size);
-    gradients->unanswered_sums[*task.retained_task_id] = task.gradient_sums;
   }
   Enqueue(wire::TRAINING, std::move(task));
 }
@@ -135,7 +124,6 @@ void StageRunner::FinishTask(StageTask task) {
   }
   StageEvaluator& evaluator = *task.evaluator;
   if (task.is_training && !task.is_backward) {
-    ChargeTrace(task, *task.context.gradients.lock());
     task.payload = evaluator.TakeReply();
     SendReply(task.key, /*is_backward=*/false, task.payload, MakeReplyFields(task));
     const StageTask::Key key = task.key;

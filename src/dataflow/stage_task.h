@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -22,16 +21,12 @@ struct AttemptGradients {
 
   // Backward requests share it, because a worker's slice can outlast an abandoned attempt.
   std::shared_ptr<engine::GradientAccumulator> sums;
-  // Of the forward requests' traces that still exist. Any thread may destroy one.
-  std::shared_ptr<std::atomic<uint64_t>> trace_bytes = std::make_shared<std::atomic<uint64_t>>();
   uint32_t backward_count = 0;  // Of the answered requests that are in `sums`.
   Duration busy_duration{};     // For which some request was queued or being computed.
 
   // The answered requests with is_retained, by MakeTaskId.
   std::map<uint64_t, std::shared_ptr<const engine::GradientAccumulator>> retained_sums;
   uint64_t retained_bytes = 0;
-  // Those of the requests with is_retained that are not answered yet, likewise.
-  std::map<uint64_t, std::weak_ptr<engine::GradientAccumulator>> unanswered_sums;
   uint64_t retained_table_size_sum = 0;
   size_t last_table_size = 0;  // Of a retained request.
 };
@@ -71,8 +66,7 @@ struct StageTask {
   // Of a backward request without a trace, until the forward hop has been repeated.
   std::optional<wire::StageRequest::ForwardHop> forward_hop;
   std::optional<StageEvaluator> evaluator;
-  std::shared_ptr<const void> trace_charge;  // Keeps the trace in AttemptGradients::trace_bytes.
-  size_t range_count = 1;                    // See StageEvaluator::SplitRows.
+  size_t range_count = 1;  // See StageEvaluator::SplitRows.
   bool is_hop_started = false;
   bool is_hop_complete = false;
   Status status;

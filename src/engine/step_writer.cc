@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/allocator.h"
 #include "engine/cell_ranges.h"
 #include "engine/range_digests.h"
 
@@ -16,8 +15,6 @@ constexpr size_t kStoredRecordsPerSlice = 15'000;  // On each thread.
 constexpr size_t kMaxRecordsPerPart = 3'500;
 // Fewer records take less time than waking the workers twice.
 constexpr size_t kMinParallelRecordCount = 3'000;
-// 32 MiB of records. The heap reuses the pages of a smaller step.
-constexpr size_t kMinReleasedRecordCount = 2 << 20;
 // A chunk's lines stay in the first-level cache between their copying and their last use.
 constexpr size_t kRecordsPerChunk = 250;
 
@@ -87,15 +84,13 @@ Status StepWriter::WriteSerialSlice(ThreadPool& threads) {
   const ThreadPool::BackgroundPause pause(threads);
   RETURN_IF_ERROR(PlanChunks(kRecordsPerSlice));
   has_started_storing_ = true;
-  const std::span chunks = std::span(chunks_).subspan(stored_chunk_count_);
-  for (Chunk& chunk : chunks) {
+  for (Chunk& chunk : std::span(chunks_).subspan(stored_chunk_count_)) {
     new_values_.resize(chunk.old_values.size());
     chunk.new_values = new_values_;
     ComputeChunk(chunk);
     StoreChunk(chunk);
     FinishChunk(chunk);
   }
-  ReleaseRecords(chunks);
   return OkStatus();
 }
 
@@ -149,7 +144,6 @@ void StepWriter::StartParts(ThreadPool& threads) {
   part_offsets_.push_back(chunks_.size());
   work_.emplace(threads, part_offsets_.size() - 1, [this](size_t part_index) {
     for (Chunk& chunk : GetPart(part_index)) ComputeChunk(chunk);
-    ReleaseRecords(GetPart(part_index));
     return true;
   });
 }
@@ -159,20 +153,6 @@ void StepWriter::ComputeChunk(Chunk& chunk) {
   AddOverwrittenHashes({store_, {}}, chunk.records, overwritten_hashes_);
   ComputeValues(chunk);
   step_.IndexOldValues(chunk.old_values, chunk.previous_index);
-}
-
-// The merged records take as much memory as the old values and the new ones together.
-void StepWriter::ReleaseRecords(std::span<const Chunk> chunks) const {
-  if (merger_->difference_count() < kMinReleasedRecordCount) return;
-  std::span<const CellDifference> records;
-  for (const Chunk& chunk : chunks) {
-    if (records.data() + records.size() == chunk.records.data()) {
-      records = {records.data(), records.size() + chunk.records.size()};
-    } else {
-      ReleasePages(std::as_bytes(std::exchange(records, chunk.records)));
-    }
-  }
-  ReleasePages(std::as_bytes(records));
 }
 
 void StepWriter::StoreChunk(const Chunk& chunk) {

@@ -76,8 +76,6 @@ class StepWriter {
   void ComputeChunk(Chunk& chunk);
   void ComputeValues(Chunk& chunk) const;
   void StoreChunk(const Chunk& chunk);
-  // Only the sizes of the chunks' records may be read afterward. Thread-safe.
-  void ReleaseRecords(std::span<const Chunk> chunks) const;
   // Call it for each stored chunk in turn.
   void FinishChunk(const Chunk& chunk);
 

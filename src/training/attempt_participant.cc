@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/allocator.h"
 #include "runtime/training_rates.h"
 #include "training/commit_quorum.h"
 
@@ -11,9 +10,6 @@ namespace {
 
 // A change has an old value, a share of a copied cache line, and a delta record with its copies.
 constexpr uint64_t kPeakBytesPerChange = 32;
-// Such an attempt takes about a second, so that it can afford to fault its pages in again.
-constexpr uint64_t kMinLargeAttemptBytes = 128 << 20;
-constexpr uint64_t kLargeHistoryDivisor = 8;  // Of the memory budget.
 // Members that finish within this time, or this fraction of the preparation, share one report.
 constexpr Duration kMinReportDelay = 2ms;
 constexpr int kReportDelayDivisor = 8;
@@ -25,8 +21,6 @@ constexpr Duration kAcknowledgementTimeout = 10ms;
 AttemptParticipant::Attempt* AttemptParticipant::EnterAttempt(const wire::AttemptId& id) {
   if (id > newest_id_) {
     DiscardAttempt();
-    ReleaseMemoryIfLarge();
-    is_attempt_large_ = false;
     newest_id_ = id;
     exceeded_memory_budget_.reset();
     lacks_memory_ = false;
@@ -49,11 +43,6 @@ uint64_t AttemptParticipant::GetMergedGradientCount() const {
 void AttemptParticipant::DiscardAttempt() {
   past_gradient_count_ += GetMergedGradientCount();
   attempt_.reset();
-}
-
-// Large tables and old values get mappings of their own, so they cannot reuse the freed heap.
-void AttemptParticipant::ReleaseMemoryIfLarge() const {
-  if (is_attempt_large_) ReleaseFreedMemory();
 }
 
 void AttemptParticipant::Abandon() {
@@ -130,29 +119,12 @@ uint64_t AttemptParticipant::GetMemoryBudget() const {
 bool AttemptParticipant::DropAttemptOverBudget(uint64_t history_bytes) {
   // Later the history may include this attempt's own step.
   if (!attempt_ || attempt_->phase > Phase::kUpdatingShard) return false;
-  uint64_t peak_bytes = attempt_->delta_peak_bytes;
-  if (peak_bytes == 0) {
-    attempt_->history_bytes = history_bytes;
-    peak_bytes = retained_.GetByteCount() +
-                 (attempt_->gradients ? attempt_->gradients->sums->peak_bytes().load() : 0);
-  }
-  is_attempt_large_ |= peak_bytes >= kMinLargeAttemptBytes;
-  // Repeated passes go on beside the preparation, where nothing limits them. The coordinator
-  // repeats this attempt without retained gradients.
-  const bool retains_too_much =
-      attempt_->memory_budget != UINT64_MAX && retained_.GetByteCount() >= kMinLargeAttemptBytes;
-  // Traces depend on the sizes of the passes, and not of the batch. So they get no batch refused,
-  // and only make the attempt wait for a large history to expire.
-  const uint64_t trace_bytes =
-      attempt_->history_bytes <= attempt_->memory_budget / kLargeHistoryDivisor
-          ? 0
-          : retained_.GetTraceBytes() +
-                (attempt_->gradients ? attempt_->gradients->trace_bytes->load() : 0);
-  if (!retains_too_much &&
-      peak_bytes + trace_bytes + attempt_->history_bytes <= attempt_->memory_budget) {
-    return false;
-  }
-  lacks_memory_ = !retains_too_much && peak_bytes <= attempt_->memory_budget;
+  if (attempt_->delta_peak_bytes == 0) attempt_->history_bytes = history_bytes;
+  const uint64_t peak_bytes = retained_.GetByteCount() +
+                              (attempt_->gradients ? attempt_->gradients->sums->peak_bytes().load()
+                                                   : attempt_->delta_peak_bytes);
+  if (peak_bytes + attempt_->history_bytes <= attempt_->memory_budget) return false;
+  lacks_memory_ = peak_bytes <= attempt_->memory_budget;
   if (!lacks_memory_) exceeded_memory_budget_ = attempt_->memory_budget;
   Abandon();
   return true;
@@ -357,7 +329,6 @@ void AttemptParticipant::StageDeltasIfReady() {
       attempt.deltas.size() == attempt.owners().size()) {
     NEUROCUT_CHECK(attempt.base == replica_.newest());
     attempt.waits->FinishWait(wire::Wait::DELTA, environment_.GetTime());
-    ReleaseMemoryIfLarge();
     replica_.Prepare({attempt.prepare.result(), attempt.base->digest + attempt.digest_change,
                       std::move(attempt.range_changes)},
                      std::move(attempt.deltas));
@@ -424,19 +395,16 @@ void AttemptParticipant::UpdateShard() {
   wire::ShardDelta& delta = *message.mutable_shard_delta();
   *delta.mutable_attempt() = newest_id_;
   delta.set_changes(attempt_->updater->TakeDelta());
-  // The shards are about equal in size. Retained gradients stay until the commit.
+  // The shards are about equal in size.
   attempt_->delta_peak_bytes = engine::ParsedLists::Parse({&delta.changes(), 1})->record_count *
-                                   attempt_->owners().size() * kPeakBytesPerChange +
-                               retained_.GetByteCount();
+                               attempt_->owners().size() * kPeakBytesPerChange;
   // EnforceMemoryBudget then drops the attempt.
   if (attempt_->delta_peak_bytes + attempt_->history_bytes > attempt_->memory_budget) return;
-  is_attempt_large_ |= attempt_->delta_peak_bytes >= kMinLargeAttemptBytes;
   delta.set_digest_change(attempt_->updater->digest_change());
   *delta.mutable_range_changes() = state::MakeRangeChanges(attempt_->updater->SumDigestChanges(),
                                                            attempt_->updater->overwritten_hashes());
   environment_.Multicast(attempt_->members, message);
   attempt_->relay->RetainDelta(std::move(delta));
-  if (is_attempt_large_) attempt_->updater.reset();  // It holds the shard's gradients.
   EnterPhase(Phase::kCollectingDeltas);
 }
 

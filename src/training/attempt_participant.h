@@ -94,7 +94,7 @@ class AttemptParticipant {
     bool is_replay = false;
     uint64_t memory_budget = UINT64_MAX;  // In bytes.
     uint64_t history_bytes = 0;           // Constant once delta_peak_bytes is set.
-    uint64_t delta_peak_bytes = 0;        // An owner's, for all deltas and retained gradients.
+    uint64_t delta_peak_bytes = 0;        // An owner's estimate for the deltas of all shards.
     state::StateHandle base;
     std::shared_ptr<dataflow::AttemptGradients> gradients;  // Until they are sent.
     wire::Prepare prepare;
@@ -125,7 +125,6 @@ class AttemptParticipant {
   // Returns nullptr for an attempt that is obsolete or was abandoned.
   Attempt* EnterAttempt(const wire::AttemptId& id);
   void DiscardAttempt();
-  void ReleaseMemoryIfLarge() const;
   // Returns false if this server lacks gradients of the cut.
   bool CollectGradients(int position);
   uint64_t GetMergedGradientCount() const;
@@ -165,8 +164,7 @@ class AttemptParticipant {
   uint64_t slice_count_ = 0;
   wire::AttemptId newest_id_;
   std::optional<uint64_t> exceeded_memory_budget_;  // By the attempt newest_id_.
-  bool lacks_memory_ = false;      // The same for wire::AttemptProgress.lacks_memory.
-  bool is_attempt_large_ = false;  // The attempt newest_id_.
+  bool lacks_memory_ = false;  // The same for wire::AttemptProgress.lacks_memory.
   // If set, the history is full until it has shrunk to this size.
   std::optional<uint64_t> max_history_bytes_;
   RetainedGradients retained_{replica_};

@@ -6,15 +6,6 @@ uint64_t RetainedGradients::GetGradientCount() const {
   return past_gradient_count_ + (gradients_ ? gradients_->retained_table_size_sum : 0);
 }
 
-uint64_t RetainedGradients::GetByteCount() const {
-  if (!gradients_) return 0;
-  uint64_t byte_count = gradients_->retained_bytes;
-  for (const auto& [task_id, weak_sums] : gradients_->unanswered_sums) {
-    if (const auto sums = weak_sums.lock()) byte_count += sums->peak_bytes();
-  }
-  return byte_count;
-}
-
 Duration RetainedGradients::GetMeanPassDuration() const {
   if (!gradients_ || gradients_->retained_sums.empty()) return {};
   return gradients_->busy_duration / std::ssize(gradients_->retained_sums);

@@ -21,8 +21,7 @@ class RetainedGradients {
   const wire::AttemptId& attempt() const { return attempt_; }
   // The sum of GradientAccumulator::GetTableSize over all requests since construction.
   uint64_t GetGradientCount() const;
-  uint64_t GetByteCount() const;
-  uint64_t GetTraceBytes() const { return gradients_ ? gradients_->trace_bytes->load() : 0; }
+  uint64_t GetByteCount() const { return gradients_ ? gradients_->retained_bytes : 0; }
   // The mean busy time for one backward request and its forward request, or 0.
   Duration GetMeanPassDuration() const;
 

@@ -258,39 +258,6 @@ TEST_F(PartitionTest, PreparationOnSeveralThreadsIsInvisibleUntilItIsPromoted) {
                  version);
 }
 
-TEST_F(PartitionTest, LargeStepIsIntactAlthoughItsRecordsAreReleased) {
-  constexpr model::NeuronId kLayerSize = 1500;
-  ExplicitNetworkData data;
-  data.settings.layers = {{.begin = 0, .end = kLayerSize},
-                          {.begin = kLayerSize, .end = 2 * kLayerSize}};
-  data.neurons.resize(size_t{2} * kLayerSize);
-  for (model::NeuronId source = 0; source < kLayerSize; ++source) {
-    for (model::NeuronId target = kLayerSize; target < 2 * kLayerSize; ++target) {
-      data.edges.push_back({source, target, 1});
-    }
-  }
-  partition_.reset();
-  network_ = CreateExplicitNetwork(std::move(data)).value();
-  for (const size_t thread_count : {1, 3}) {
-    ThreadPool threads(thread_count);
-    partition_ = LoadPartition();
-    const std::vector<float> old_values = ReadValuesByLine(Version(0));
-    std::vector<float> expected = old_values;
-    std::vector<Change> changes;
-    changes.reserve(expected.size());
-    for (ParameterIndex index = 0; index < partition_->store().connection_count; ++index) {
-      changes.push_back({index, expected[index] = random_.DrawFraction()});
-    }
-    ASSERT_GT(changes.size(), 2 << 20);
-    partition_->PrepareDeltas(Version(1), EncodeDeltas(*partition_, changes));
-    while (!partition_->ComputePreparationSlice(threads).value()) {
-    }
-    ASSERT_EQ(partition_->PromotePreparedVersion(), OkStatus());
-    EXPECT_TRUE(ReadValuesByLine(Version(1)) == expected);
-    EXPECT_TRUE(ReadValuesByLine(Version(0)) == old_values);
-  }
-}
-
 TEST_F(PartitionTest, WorkersEvaluateTheNewestVersionWhileAStepIsStored) {
   const auto evaluate_layers = [this] {
     std::vector<Activation> sources(network_->settings().input_count());
