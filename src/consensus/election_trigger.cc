@@ -44,7 +44,10 @@ std::optional<ElectionTrigger::Campaign> ElectionTrigger::Advance(const Input& i
   }
   // An election that has just begun gets its time too, whoever has started it.
   const bool is_same_wait = std::exchange(advance_time_, now) >= input.wait_start_time;
-  if (is_same_wait && term > term_) term_change_time_ = now;
+  // etcd reports the term of its last applied entry, so on slow disks a new leader shows first.
+  const bool has_new_leader =
+      std::exchange(leader_id_, input.leader_id) != input.leader_id && input.leader_id != 0;
+  if (is_same_wait && (term > term_ || has_new_leader)) term_change_time_ = now;
   term_ = is_same_wait ? std::max(term_, term) : term;
   const size_t majority = input.voters.size() / 2 + 1;
   if (ready_indices.size() < majority) return std::nullopt;

@@ -23,6 +23,7 @@ class ElectionTrigger {
     ReportList voters;
     uint32_t controller_index = 0;  // Of this controller.
     uint64_t own_term = 0;          // Of its member, or 0.
+    uint64_t leader_id = 0;         // As its member knows it, or 0.
     bool is_leader_silent = false;  // Its controller was already silent before the wait.
     Duration round_trip_time{};
   };
@@ -40,6 +41,7 @@ class ElectionTrigger {
  private:
   Duration sync_latency_{};
   uint64_t term_ = 0;
+  uint64_t leader_id_ = 0;
   TimePoint term_change_time_ = kDistantPast;  // If it was during a wait.
   TimePoint advance_time_ = kDistantPast;
   uint32_t recent_count_ = 0;  // Of campaigns in close succession.

@@ -255,6 +255,7 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
         .voters = gate_.ListReportsSince(std::max(*late_start_time_, min_echo_time)),
         .controller_index = self_index_,
         .own_term = status.term,
+        .leader_id = status.leader_id,
         .is_leader_silent = status.leader_id != 0 &&
                             std::ranges::none_of(gate_.ListReportsSince(min_echo_time),
                                                  [&](const gate::Report* report) {

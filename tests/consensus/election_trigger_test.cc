@@ -81,6 +81,16 @@ TEST_F(ElectionTriggerTest, AnotherControllersElectionRestartsTheTimeout) {
   EXPECT_THAT(campaign_, FieldsAre(1, 8));
 }
 
+TEST_F(ElectionTriggerTest, NewLeaderRestartsTheTimeoutBeforeItsTermShows) {
+  input_.leader_id = 10;
+  EXPECT_FALSE(trigger_.Advance(input_, now_));
+  input_.leader_id = 0;
+  EXPECT_FALSE(trigger_.Advance(input_, now_ += 100ms));
+  now_ += 200ms;
+  input_.leader_id = 11;
+  EXPECT_EQ(WaitForCampaign(), 320);
+}
+
 TEST_F(ElectionTriggerTest, MinorityStartsNoElection) {
   input_.voters[0] = nullptr;
   reports_[2].clear_sync_latency();
