@@ -24,6 +24,10 @@ Duration ComputeElectionTimeout(Duration sync_latency, Duration round_trip_time)
                     kMaxElectionTimeout);
 }
 
+Duration ComputeSilenceTimeout(Duration sync_latency) {
+  return std::max(kMaxEchoAge, 3 * sync_latency);
+}
+
 std::optional<ElectionTrigger::Campaign> ElectionTrigger::Advance(const Input& input,
                                                                   TimePoint now) {
   // A voter is ready once its disk has completed an fsync.

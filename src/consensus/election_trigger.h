@@ -11,8 +11,15 @@
 
 namespace neurocut::consensus {
 
+// Two report intervals and some slack: an echo is never older while a controller works.
+inline constexpr Duration kMaxEchoAge = 300ms;
+
 // For an election, which needs two round trips and two fsyncs.
 Duration ComputeElectionTimeout(Duration sync_latency, Duration round_trip_time);
+
+// After this long without an answer, a controller counts as failed. On slow disks an election takes
+// seconds, so a short stall is awaited.
+Duration ComputeSilenceTimeout(Duration sync_latency);
 
 class ElectionTrigger {
  public:

@@ -24,8 +24,6 @@ namespace {
 // is no longer, because etcd's timeouts for connections and lost proposals grow with it.
 constexpr Duration kMinFallbackElectionTimeout = 2s;
 constexpr Duration kLateTransactionDelay = 80ms;
-// Two report intervals and some slack: an echo is never older while a controller works.
-constexpr Duration kMaxEchoAge = 300ms;
 constexpr Duration kLateCheckInterval = 10ms;
 constexpr Duration kSyncSampleInterval = 500ms;
 // A stalled member no longer counts toward the majority whose absence starts a cold start.
@@ -248,7 +246,8 @@ class GatedEtcd final : public EtcdConsensus, private GateHost {
 
   void StartElectionIfDue(TimePoint now) {
     const Duration round_trip_time = gate_.GetRoundTripTime(now);
-    const TimePoint min_echo_time = now - kMaxEchoAge - round_trip_time;
+    const TimePoint min_echo_time =
+        now - ComputeSilenceTimeout(sync_latency_.value_or(Duration())) - round_trip_time;
     const MemberStatus status = monitor_ ? monitor_->status() : MemberStatus();
     ElectionTrigger::Input input{
         .wait_start_time = std::max(*late_start_time_ - kLateTransactionDelay, member_start_time_),

@@ -91,6 +91,11 @@ TEST_F(ElectionTriggerTest, NewLeaderRestartsTheTimeoutBeforeItsTermShows) {
   EXPECT_EQ(WaitForCampaign(), 320);
 }
 
+TEST(SilenceTimeoutTest, GrowsOnlyWithSlowDisks) {
+  EXPECT_EQ(ComputeSilenceTimeout(100ms), 300ms);
+  EXPECT_EQ(ComputeSilenceTimeout(500ms), 1500ms);
+}
+
 TEST_F(ElectionTriggerTest, MinorityStartsNoElection) {
   input_.voters[0] = nullptr;
   reports_[2].clear_sync_latency();
