@@ -1,11 +1,17 @@
 """Memory beyond the documented bounds."""
 
 import json
+import os
 import random
 import re
+import signal
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
+from harness.processes import build_command, measure_resident_megabytes
+from harness.workload import BENCH_MODEL
 from known_issue import check_promise, known_issue
 
 pytestmark = known_issue
@@ -60,3 +66,31 @@ def test_replicated_steps_stay_within_the_memory_budget(configure_cluster):
         added_bytes <= TOLERANCE * budget_bytes,
         f"a server grew by {added_bytes} bytes, and its budget is {budget_bytes}",
     )
+
+
+@pytest.mark.manual
+def test_slow_peer_does_not_triple_the_memory_of_a_healthy_server(
+    start_cluster, resources, tmp_path
+):
+    """The peer runs for 3 ms in every 400. It takes up to 3 minutes."""
+    cluster = start_cluster(BENCH_MODEL.replace("5_000", "50_000"), servers=2, replicas=2)
+    command = build_command(
+        "bench", url=cluster.list_urls()[0], score_rate=50, train_rate=1000, duration=600
+    )
+    bench = resources.enter_context(subprocess.Popen(command, cwd=tmp_path))
+    resources.callback(bench.kill)
+    time.sleep(10)
+    assert bench.poll() is None
+    healthy_pid, slow_pid = cluster.get_pid("server-0"), cluster.get_pid("server-1")
+    initial_megabytes = measure_resident_megabytes(healthy_pid)
+    resources.callback(os.kill, slow_pid, signal.SIGCONT)
+    for _ in range(400):
+        os.kill(slow_pid, signal.SIGSTOP)
+        time.sleep(0.397)
+        os.kill(slow_pid, signal.SIGCONT)
+        time.sleep(0.003)
+        megabytes = measure_resident_megabytes(healthy_pid)
+        check_promise(
+            megabytes <= 3 * initial_megabytes,
+            f"it grew from {initial_megabytes} to {megabytes} MB",
+        )
