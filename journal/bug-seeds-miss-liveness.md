@@ -11,6 +11,18 @@ Found by models that ran many seeds. A list of seeds is no test, because each ch
 
 We first suspected a full history beside hung disks in 500196, since only empty steps committed. The message trace showed 77 passes a second throughout.
 
+## Fresh seeds
+
+5,365 seeds from 20,000,000 on ran in equal shares of six modes, on six commits from 948487aa to 65106b9e. The first 575 had the old check. None failed a safety check.
+
+| Mode | Failed seeds | Cause |
+|---|---|---|
+| Plain; `--admin` alone, or with `--ranges`, `--node-changes` or `--noise faults` | 1 of 4,470 | A batch waited behind two steps of 2 s each, and later ones overtook it. Its segment had apparently expired, so this is a case of the costly batch. |
+| `--noise always` | 12 of 895 | Seven traces were read. In three, a score got no pass within its second; two of those had one replica. In one, removals slowed the steps. In three, takeovers stopped commits or started a recovery again. |
+
+No fix for those was built. In 20020088, each stall gave the role to a controller with broken links, which started a recovery and resigned a second later. Delaying that recovery would keep the servers' states,
+but would serve nothing for that second.
+
 ## The check
 
 | Gap | Change |
