@@ -77,6 +77,22 @@ def test_commits_go_on_when_every_fsync_takes_seconds(configure_cluster, resourc
         )
 
 
+def test_ok_to_stop_keeps_a_server_that_the_other_controllers_reach(configure_cluster):
+    cluster = configure_cluster(NamespaceCluster)
+    cluster.start()
+    cluster.wait_until_healthy()
+    coordinator = cluster.get_coordinator()
+    others = [name for name in cluster.list_names("controller") if name != coordinator]
+    with cluster.drop_packets(dict.fromkeys(others, ("server-1",)) | {"server-1": others}):
+        time.sleep(8)
+
+        def is_stop_allowed():
+            arguments = "cluster", "ok-to-stop", coordinator, "server-0"
+            return cluster.run_client(*arguments, check=False).returncode == 0
+
+        check_promise(not poll_condition(is_stop_allowed, 20), "the stop was allowed")
+
+
 def test_status_shows_a_blocked_etcd_peer_port(configure_cluster):
     """One of these pairs has both raft followers, which need each other once the leader stops."""
     cluster = configure_cluster(NamespaceCluster)
