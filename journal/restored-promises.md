@@ -107,7 +107,7 @@ Of the rows without a test, a refused `pidfd_getfd` and the parsing of similar b
 
 | Failure | Outcome |
 |---|---|
-| Skipped tests | `.ci/run` fails on a skip in pytest or GoogleTest, so it needs root and 16 cores. `test_skips_fail_only_with_fail_on_skip` checks the first. |
+| Skipped tests | `.ci/run` fails on a skip in pytest or GoogleTest, so it needs root. Only the case that needs 16 cores may be skipped, so that a small machine can pass. `test_skips_fail_only_with_fail_on_skip` checks the first. |
 | Long runs of the independent checker | The note is removed. Seeds 19 and 20, which [had failed](partial-partitions.md), and seed 7 passed with disk images, in 22, 36 and 40 rounds, and broke no rule. Each ran once, and a seed does not fix the coordinator. |
 | Soaks of 5 to 25 minutes | The note on the `learning` check is removed, and the soak is unchanged. That check passed in all three runs below, the last by only 0.1%, so the defaults' deficit can still fail it. |
 

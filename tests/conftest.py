@@ -10,6 +10,8 @@ def fail_skipped_report(report: pytest.CollectReport | pytest.TestReport) -> Non
     is_skipped = report.skipped and not hasattr(report, "wasxfail")
     if is_skipped and os.environ.get("NEUROCUT_FAIL_ON_SKIP"):
         _, _, reason = report.longrepr
+        if reason.endswith(" cores"):  # No installation gives a small machine more.
+            return
         report.outcome = "failed"
         report.longrepr = f"NEUROCUT_FAIL_ON_SKIP is set. {reason}"
 

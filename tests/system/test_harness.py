@@ -20,6 +20,9 @@ def test_skip_in_the_body():
 def test_skip_by_a_marker():
     pass
 
+def test_skip_on_a_small_machine():
+    pytest.skip("needs 16 cores")
+
 @pytest.mark.xfail(strict=True)
 def test_expected_failure():
     raise AssertionError
@@ -34,7 +37,7 @@ def test_concurrent_deployments_that_draw_one_subnet_get_different_hosts(monkeyp
 
 @pytest.mark.parametrize(
     ("value", "expected_summary"),
-    [("", "3 skipped, 1 xfailed in"), ("1", "1 failed, 1 xfailed, 2 errors in")],
+    [("", "4 skipped, 1 xfailed in"), ("1", "1 failed, 1 skipped, 1 xfailed, 2 errors in")],
 )
 def test_skips_fail_only_with_fail_on_skip(tmp_path, value, expected_summary):
     shutil.copy(SOURCE_DIRECTORY / "tests/conftest.py", tmp_path)
