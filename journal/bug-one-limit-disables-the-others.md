@@ -20,5 +20,18 @@
 
 `guards set --feed-burst-rows` also stored the derived interval, which then no longer followed the rate. It now does so only for the weights of cluster version 4 (`IntervalFollowsTheRateAfterTheBurstRowsAreSet`).
 
-**Open.** A model found that an export of cluster version 4 drops the counted labels, so a model without `base_rate_bias` has no limits until 100 more frauds (`KnownIssueExportOfClusterVersion4DropsTheCountedLabels`).
-`622ba7d2` refuses a key for the counts. Stating the derived limits was the earlier design, and lowered weights. Carrying the counts in the applied batch table, whose unknown fields that release ignores, was not tried.
+## A resize before the finalization
+
+- **Found by** a model that tested upgrades. A model without `base_rate_bias` had no limits after such a resize until 100 more frauds, and learned a backlog of 900 chargebacks.
+- **Cause.** An export of cluster version 4 dropped the counted labels, because `622ba7d2` refuses their keys.
+- **Fix.** The counts and the longest run are a comment of `model.toml`, which is in neither the fingerprint nor the checksum (`model/label_history.h`). Without that run, the limit on good rows would have tightened.
+- **Tests.** `ExportOfClusterVersion4KeepsTheCountedLabels`, which was an expected failure, and `MalformedLabelHistoryIsRefused`. The finder's script now has `feed_burst_rows` 20 before and after, and its backlog is refused.
+  `622ba7d2` then started the resized cluster with the same digest, trained it and exported it. Its steps drop the counts, so they start again after the next upgrade.
+- **Cost.** A comment has a meaning, so a program that rewrites the TOML loses the counts, and no checksum covers them.
+
+| Rejected on paper | Why |
+|---|---|
+| Refusing the resize until `finalize-upgrade` | It is documented use, and the remedy would close the way back. |
+| Stating the derived limits | That was the earlier design. It lowered weights, and the limits no longer followed the rate. |
+| `feed_interval_rows` alone, which `622ba7d2` reads | It cannot be told from an admin's value, and would stay fixed. |
+| A field of the applied batch table | It keeps the checksum, but needs a new message field and a path from that table to the first record. |

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "model/label_history.h"
 #include "model/settings.h"
 #include "model/toml_reader.h"
 #include "model/toml_string.h"
@@ -102,7 +103,8 @@ std::string FormatGuardSettings(const GuardSettings& guards) {
     text += fmt::format("run_label = {:d}\nrun_rows = {}\n", guards.initial_run.label,
                         guards.initial_run.row_count);
   }
-  if (const FeedBalance& balance = guards.initial_feed_balance; balance != FeedBalance()) {
+  const FeedBalance& balance = guards.initial_feed_balance;
+  if (balance != FeedBalance() && !IsLabelHistory(balance)) {
     text += fmt::format(
         "feed_surplus_rows = {}\nfeed_credit_rows = {}\nfeed_recent_rows = {}\n"
         "feed_longest_run_rows = {}\nfeed_has_backlog = {}\n"
@@ -112,11 +114,13 @@ std::string FormatGuardSettings(const GuardSettings& guards) {
         balance.has_backlog, balance.weighed_rows, balance.mean_weight, balance.max_weight,
         balance.counted_rows, balance.counted_positive_rows);
   }
-  return text.empty() ? text : "\n[guards]\n" + text;
+  if (!text.empty()) text.insert(0, "\n[guards]\n");
+  return IsLabelHistory(balance) ? text + FormatLabelHistory(balance) : text;
 }
 
 std::string FormatGuardFingerprint(GuardSettings guards) {
   guards.lifts_run_limit = {};
+  if (IsLabelHistory(guards.initial_feed_balance)) guards.initial_feed_balance = {};
   guards.lifts_feed_limit = guards.feed_limit != FeedLimit();
   return FormatGuardSettings(guards);
 }

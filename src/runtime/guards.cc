@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "model/label_history.h"
 #include "runtime/cluster_version.h"
 
 namespace neurocut::runtime {
@@ -283,13 +284,14 @@ model::GuardSettings ExportGuardSettings(const model::ModelSettings& model_setti
   for (uint32_t index = 0; const std::string& name : settings.required_fields) {
     if (IsFieldSuspended(settings, record, index++)) exported.suspended_fields.push_back(name);
   }
-  // A release without cluster version 5 cannot read the balance.
+  // A release without cluster version 5 cannot read the balance, but ignores its label history.
   const bool uses_balance = GetFeedLimit(model_settings, record).burst_rows != 0 ||
                             record.feed_balance().counted_positive_rows() != 0 ||
                             GetRunLimits(model_settings, record) != exported.run_limits;
   const bool has_balance =
       record.has_feed_balance() && uses_balance && GetClusterVersion(record) >= kClusterVersion5;
-  if (has_balance) exported.initial_feed_balance = ReadFeedBalance(record.feed_balance());
+  const model::FeedBalance balance = ReadFeedBalance(record.feed_balance());
+  exported.initial_feed_balance = has_balance ? balance : model::GetLabelHistory(balance);
   // The export of a model without stated or derived limits gets no [guards] table.
   if (has_balance || GetRunLimits(model_settings, record) != model::LabelRunLimits{}) {
     exported.initial_run = ReadLabelRun(record.label_run());

@@ -236,13 +236,29 @@ TEST(DerivedLimitsTest, IntervalFollowsTheRateAfterTheBurstRowsAreSet) {
   EXPECT_NEAR(runtime::GetFeedLimit(settings, record).interval_rows, 3996, 2);
 }
 
-TEST(DerivedLimitsTest, KnownIssueExportOfClusterVersion4DropsTheCountedLabels) {
+TEST(DerivedLimitsTest, ExportOfClusterVersion4KeepsTheCountedLabels) {
   wire::Record record;
-  runtime::SetFeedBalance(record, {.counted_rows = 20'000, .counted_positive_rows = 200});
+  runtime::SetFeedBalance(record, {.surplus_rows = -3,
+                                   .longest_run_rows = 6000.1,
+                                   .counted_rows = 20'000.1,
+                                   .counted_positive_rows = 200.1});
+  const model::LabelRunLimits limits = runtime::GetRunLimits({}, record);
   ASSERT_EQ(runtime::GetFeedLimit({}, record).burst_rows, 20);
   const model::ModelSettings exported = ExportSettings({}, record);
   runtime::SetFeedBalance(record, exported.guards.initial_feed_balance);
-  EXPECT_EQ(runtime::GetFeedLimit(exported, record).burst_rows, 0);
+  EXPECT_EQ(runtime::GetFeedLimit(exported, record).burst_rows, 20);
+  EXPECT_EQ(runtime::GetRunLimits(exported, record), limits);
+  // Release 622ba7d2 sees no key, and cluster version 4 lowers no weight.
+  EXPECT_EQ(model::FormatGuardFingerprint(exported.guards), "");
+  EXPECT_EQ(model::FormatGuardSettings(exported.guards).find('='), std::string::npos);
+  EXPECT_EQ(runtime::GetDiscountLimit(exported.guards, record).burst_rows, 0);
+}
+
+TEST(DerivedLimitsTest, MalformedLabelHistoryIsRefused) {
+  for (const std::string values : {"", "1 2", "1 2 3 4", "1 x 3", "nan 1 1", "-1 1 1"}) {
+    const std::string text = "network.layer_sizes = [8]\n#! label_history: " + values;
+    EXPECT_FALSE(model::ParseModelFile(text).ok()) << values;
+  }
 }
 
 TEST(DerivedLimitsTest, EarlyExportKeepsTheCountedLabels) {

@@ -13,6 +13,7 @@
 #include "base/files.h"
 #include "model/feature_settings.h"
 #include "model/global_parameters.h"
+#include "model/label_history.h"
 #include "model/settings_checks.h"
 #include "model/settings_reader.h"
 #include "model/source_layers.h"
@@ -193,6 +194,9 @@ StatusOr<ModelFile> ParseModelFile(std::string_view toml_text) {
   ASSIGN_OR_RETURN(settings.layers, ReadLayers(reader));
   settings.defaults_version = ReadDefaultsVersion(reader, kFirstDefaultsVersion);
   ReadCommonSettings(reader, NetworkKind::kStored, settings);
+  if (FeedBalance& balance = settings.guards.initial_feed_balance; balance == FeedBalance()) {
+    ASSIGN_OR_RETURN(balance, ParseLabelHistory(toml_text));
+  }
   settings.initial_output_bias.value =
       reader.ReadNumber("network.output_bias", -kMaxParameter, kMaxParameter).value_or(0);
   settings.initial_output_bias.square_sum =
