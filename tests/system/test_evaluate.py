@@ -224,3 +224,45 @@ def test_added_field_with_the_name_of_the_label_is_ignored(tmp_path):
     assert model_text != PAYMENT_MODEL
     model_path.write_text(model_text)
     assert "AUC" in run_neurocut("evaluate", path, model=model_path, **OPTIONS).stdout
+
+
+def make_quiet_payments(seed, row_count):
+    payments = make_payments(seed, row_count)
+    payments["fraud"] = (payments.index % 20 == 0).astype(int)
+    return payments
+
+
+@pytest.mark.parametrize("has_base_rate_bias", ["true", "false"])
+def test_run_beyond_a_derived_limit_is_refused_as_by_a_cluster(
+    tmp_path, start_cluster, has_base_rate_bias
+):
+    model = tmp_path / "model.toml"
+    model.write_text(PAYMENT_MODEL + f"[training]\nbase_rate_bias = {has_base_rate_bias}\n")
+    payments = make_quiet_payments(8, 8000)
+    payments.loc[5001:5150, "fraud"] = 1  # With row 5000, one more than the derived limit.
+    path = write_payments(tmp_path / "payments.csv", payments)
+    cluster = start_cluster(model=model, servers=1)
+    # A batch that is sent ahead could end the run while the refused one waits.
+    options = {"keep_order": True, "max_rows_in_flight": 100, "url": cluster.get_gateway().url}
+    train_error = get_error_output("train", path, label="fraud", **options)
+    error = get_error_output("evaluate", path, model=model, **OPTIONS)
+    for text in (train_error, error):
+        assert (
+            "5102 to 5201: with this batch the cluster would learn 151 positive rows in a row"
+            in text
+        )
+    assert "change the limit in the model's [guards]" in error
+
+    # The export has the limit from its first version on, also for rows within the label delay.
+    cluster.run_client("export", tmp_path / "export")
+    error = get_error_output(
+        "evaluate", path, model=tmp_path / "export", **OPTIONS | {"label_delay": "30d"}
+    )
+    assert "limit is 150 consecutive positive rows" in error
+
+    lifted_model = tmp_path / "lifted.toml"
+    lifted_model.write_text(model.read_text() + "[guards]\nmax_positive_run = 0\n")
+    assert evaluate_file(path, lifted_model)["models"][0]["all_rows"]["rows"] == 8000
+    payments.loc[5150, "fraud"] = 0
+    write_payments(path, payments)
+    assert evaluate_file(path, model)["models"][0]["all_rows"]["rows"] == 8000

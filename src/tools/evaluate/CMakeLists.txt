@@ -1,1 +1,1 @@
-neurocut_add_library(evaluate neurocut_file_training neurocut_reference)
+neurocut_add_library(evaluate neurocut_file_training neurocut_reference neurocut_training)

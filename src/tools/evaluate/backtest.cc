@@ -8,8 +8,10 @@
 #include "api/json_request_parser.h"
 #include "reference/reference.h"
 #include "runtime/guards.h"
+#include "runtime/record_parameters.h"
 #include "tools/file_training/batch_plan.h"
 #include "tools/tables/label_run_limits.h"
+#include "training/label_runs.h"
 
 namespace neurocut::tools {
 namespace {
@@ -22,6 +24,14 @@ struct PendingStep {
   int64_t label_time = 0;  // Only later rows are scored with this step.
   std::string encoded_rows;
 };
+
+Status AddGuardAdvice(const Status& status) {
+  if (status.ok()) return status;
+  return MakeError(StatusCode::kInvalidArgument,
+                   "to evaluate this file, change the limit in the model's [guards]. "
+                   "`neurocut train` would refuse it: {}",
+                   GetMessage(status));
+}
 
 class Backtest {
  public:
@@ -113,6 +123,29 @@ class Backtest {
     return OkStatus();
   }
 
+  // Applies the coordinator's run limits to a learned batch, and advances `record_` as it does.
+  Status UpdateGuards(const model::LabelledRows& batch, const reference::ReferenceTotals& totals) {
+    const std::string labels(batch.labels.begin(), batch.labels.end());
+    training::LoggedBatch logged_batch;
+    logged_batch.header.set_row_count(batch.rows.row_count());
+    logged_batch.header.mutable_file_rows();
+    logged_batch.label_runs = training::SummarizeLabels(labels, batch.weights);
+    training::LabelRunAdmission admission(settings_, record_);
+    RETURN_IF_ERROR(admission.CheckBatch(logged_batch));
+    admission.AddBatch(logged_batch);
+    model::FeedBalance balance = admission.feed_balance();
+    if (runtime::NeedsLabelCounts(settings_, record_)) {
+      const uint64_t negative_count = std::ranges::count(labels, '\0');
+      balance.CountLabels(
+          totals.WeighLabels({negative_count, labels.size() - negative_count}).row_counts);
+    }
+    runtime::SetFeedBalance(record_, balance);
+    *record_.mutable_label_run() = runtime::MakeLabelRunMessage(admission.run());
+    runtime::SetGlobalParameters(record_, reference_.global_parameters());
+    record_.set_applied_rows(record_.applied_rows() + labels.size());
+    return OkStatus();
+  }
+
   Status LearnStep(const PendingStep& step) {
     model::LabelledRows batch;
     RETURN_IF_ERROR(batch.rows.AppendEncoded(step.encoded_rows, settings_.input_count()));
@@ -125,6 +158,11 @@ class Backtest {
     const reference::ReferenceStepResult result = reference_.ApplyStep(std::span(&batch, 1));
     for (uint64_t row = step.begin; row < end; ++row) {
       RETURN_IF_ERROR(CheckWorkLimit(result.batches.front().rows[row - step.begin], row));
+    }
+    if (const Status status = UpdateGuards(batch, result.totals); !status.ok()) {
+      return AddGuardAdvice(AddContext(
+          status, fmt::format("the step of lines {} to {}", spool_.GetLineNumber(step.begin),
+                              spool_.GetLineNumber(end - 1))));
     }
     result_.learned_row_count = end;
     ++result_.step_count;
@@ -139,6 +177,8 @@ class Backtest {
   const std::unique_ptr<api::JsonRequestParser> parser_;
   ThreadPool threads_;
   reference::Reference reference_;
+  // Only the fields from which the guards are derived follow the steps.
+  wire::Record record_ = training::MakeFirstRecord(settings_, /*partition_digest_sum=*/0);
   std::string body_;
   std::deque<PendingStep> pending_steps_;
   BacktestResult result_;
@@ -152,24 +192,24 @@ ModelDescription DescribeModel(const model::ModelSettings& settings) {
           .neuron_count = settings.neuron_count()};
 }
 
-Status CheckGuards(const model::GuardSettings& guards, const RowSpool& spool) {
+Status CheckGuards(const model::ModelSettings& settings, const RowSpool& spool) {
   FileLabels rows{.has_event_times = true};
   rows.labels.reserve(spool.row_count());
   for (uint64_t row = 0; row < spool.row_count(); ++row) {
     rows.labels.push_back(spool.GetLabel(row));
     if (spool.has_weights()) rows.weights.push_back(spool.GetWeight(row));
   }
+  // An export has derived limits from its first version on.
+  const wire::Record record = training::MakeFirstRecord(settings, /*partition_digest_sum=*/0);
+  model::GuardSettings guards = settings.guards;
+  guards.run_limits = runtime::GetRunLimits(settings, record);
+  guards.feed_limit = runtime::GetFeedLimit(settings, record);
   LabelGuards label_guards = MakeLabelGuards(guards);
   // A recent file ends without positive rows, whose labels are still to come. That lowers no score
   // that is served.
   label_guards.feed_max_common_run = 0;
-  Status status =
-      CheckFileLabels(label_guards, rows, [&](size_t row) { return spool.FormatLines({row}); });
-  if (status.ok()) return status;
-  return MakeError(status.code(),
-                   "to evaluate this file, change the limit in the model's [guards]. "
-                   "`neurocut train` would refuse it: {}",
-                   GetMessage(status));
+  return AddGuardAdvice(
+      CheckFileLabels(label_guards, rows, [&](size_t row) { return spool.FormatLines({row}); }));
 }
 
 StatusOr<BacktestResult> RunBacktest(const model::Network& network, RowSpool& spool,

@@ -37,12 +37,13 @@ struct BacktestResult {
 // Has the members that RowSpool uses.
 ModelDescription DescribeModel(const model::ModelSettings& settings);
 
-// Fails if `neurocut train` would refuse the rows of `spool` for the limits in `guards`.
-Status CheckGuards(const model::GuardSettings& guards, const RowSpool& spool);
+// Fails if `neurocut train` would refuse the rows of `spool` for the limits that a new cluster has.
+Status CheckGuards(const model::ModelSettings& settings, const RowSpool& spool);
 
 // Scores each row after exactly those steps whose rows are all over the delay older. `spool` must
 // have been read for `network`, and `times` is its ListSortedTimes. Fails for a row that the
-// encoding or the work limit refuses. The result does not depend on the thread count.
+// encoding or the work limit refuses, and for a learned step that exceeds a derived run limit. The
+// result does not depend on the thread count.
 StatusOr<BacktestResult> RunBacktest(const model::Network& network, RowSpool& spool,
                                      std::span<const int64_t> times,
                                      const BacktestOptions& options);

@@ -63,7 +63,7 @@ Status CheckRows(const EvaluationOptions& options, const ModelInput& input) {
                      file.row_count(), model::kLabelNames[file.positive_count > 0]);
   }
   if (!options.merges_spellings) RETURN_IF_ERROR(file.spelling_error);
-  return CheckGuards(input.network->settings().guards, input.spool);
+  return CheckGuards(input.network->settings(), input.spool);
 }
 
 uint64_t HashRows(const RowSpool& spool) {
