@@ -88,6 +88,7 @@ Without `--assume exact-ids`, `train` refuses:
 
 - Two rows with the same label, fields and time, if one's id is the other's truncated or rounded to 15 or 16 digits, or its float64 (the nearest, or that of pandas' CSV parser), written exactly or with the shortest or 17 digits. Either may be the learned one, or both may be in the command. An id within a run of consecutive integers counts as exact.
 - A file whose long ids have only zeros after the 15th digit: all of them, with 4 such zeros in total, or consecutive ones with 20. This finds a copy whose fields have changed too.
+  The [float64 of such an id](bug-twice-rounded-ids-learned.md) counts as 0.3 to about 2 zeros.
   With fewer zeros, a row with another id and other values is a new event.
 - Likewise, ids over 2^24 that are float32 values, as after a cast of the table. Three ids of nine digits suffice to show that, and 14 just above 2^24.
   With fewer, a row is refused if a learned row has its label, fields and time, and an id that the cast turns into its own.

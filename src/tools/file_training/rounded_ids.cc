@@ -82,6 +82,16 @@ double AccumulateDigits(std::string_view digits) {
   return value * std::pow(10.0, static_cast<double>(digits.size() - prefix.size()));
 }
 
+// Whether `id` is the float64, the nearest or that of pandas, of an id with 15 significant digits.
+bool IsFloatOfRoundedId(const LongId& id) {
+  if (id.float_format == LongId::FloatFormat::kNone) return false;
+  const std::string digits = FormatInteger(id.nearest_float, std::chars_format::scientific,
+                                           int{kSpreadsheetDigitCount} - 1);
+  const LongId rounded_id = LongId::Parse(digits);
+  return id.nearest_float == rounded_id.nearest_float ||
+         id.nearest_float == rounded_id.accumulated_float;
+}
+
 // A rounded id leaves a gap at its original. So the ids with one nearest float64 count as exact if
 // they have no gap, and are part of a run of at least three consecutive integers.
 void MarkCounterIdsAsExactFloats(std::span<LongId> file_ids) {
@@ -247,7 +257,15 @@ std::optional<uint64_t> FindRoundedRun(std::span<const LongId> file_ids) {
     const LongId& id = file_ids[index];
     // A repeated row is no further evidence.
     if (!id.is_long() || id == std::exchange(previous_id, id)) continue;
-    id.may_be_rounded() ? runs.AddRegularId(index, id.suffix_size) : runs.AddIrregularId();
+    if (id.may_be_rounded()) {
+      runs.AddRegularId(index, id.suffix_size);
+    } else if (IsFloatOfRoundedId(id)) {
+      // Exact ids may all be float64 values, as snowflake ids are. Two of those match each prefix.
+      const double spacing = id.nearest_float - std::nextafter(id.nearest_float, 0.0);
+      runs.AddRegularId(index, id.suffix_size - std::log10(2 * spacing));
+    } else {
+      runs.AddIrregularId();
+    }
   }
   return runs.FindFirstRow();
 }

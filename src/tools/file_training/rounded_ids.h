@@ -98,6 +98,7 @@ class Float32IdFinder {
 
 // Returns the index of the first of a run of ids that has more trailing zeros than chance explains.
 // This finds a copy whose values have changed too, and which thus shares no key with its original.
+// So it does one whose zeros a float64 has then replaced.
 std::optional<uint64_t> FindRoundedRun(std::span<const LongId> file_ids);
 
 }  // namespace neurocut::tools

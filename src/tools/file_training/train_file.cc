@@ -208,8 +208,8 @@ Status CheckInputs(const RowSpool& spool, const TrainOptions& options,
                      "text. Pass --assume exact-ids if these are the original ids",
                      spool.FormatLines({*row}), api::QuoteExcerpt(spool.id_column()),
                      file.rounded_id_row
-                         ? "have only zeros after their 15th digit. A spreadsheet rounds longer "
-                           "numbers like that"
+                         ? "have only zeros after their 15th digit, or are the float64 values of "
+                           "such ids. A spreadsheet rounds longer numbers like that"
                          : "are float32 values. A cast to float32 rounds integers over 16777216");
   }
   if (statements.learned_row_count > spool.row_count()) {

@@ -76,6 +76,36 @@ TEST_F(RoundedValuesTest, CopyWithFifteenDigitIdsIsRefused) {
   ExpectOnlyLearned(learned_events);
 }
 
+TEST_F(RoundedValuesTest, CopyWithFloatsOfFifteenDigitIdsIsRefused) {
+  for (const size_t min_id : {size_t{200'000'000'000'000'000}, size_t{1'200'000'000'000'000'000},
+                              size_t{8'000'000'000'000'000'000}}) {
+    std::string original_text;
+    std::array<std::string, 2> copy_texts;
+    for (size_t index = 0; index < 100; ++index) {
+      const size_t id = min_id + random.DrawBelow(min_id / 8);
+      original_text += FormatRow(id, "1");
+      const LongId rounded_id = LongId::Parse(RoundId(fmt::to_string(id)));
+      // Other values, so that no key of a single row matches.
+      copy_texts[0] += FormatRow(static_cast<size_t>(rounded_id.nearest_float), "2");
+      copy_texts[1] += FormatRow(static_cast<size_t>(rounded_id.accumulated_float), "2");
+    }
+    ASSERT_EQ(TrainRows(original_text).value().applied_row_count, 100);
+    for (const std::string& text : {copy_texts[0], copy_texts[1], original_text + copy_texts[0]}) {
+      EXPECT_THAT(GetMessage(TrainRows(text, {"new"}).status()),
+                  testing::ContainsRegex("15th digit.*--assume exact-ids"));
+    }
+  }
+  EXPECT_EQ(service.GetAppliedLogits().size(), 300);
+}
+
+// An expected failure: it asserts that one event is learned twice.
+TEST_F(RoundedValuesTest, KnownIssueSingleFloatOfAFifteenDigitIdIsLearned) {
+  constexpr size_t kId = 1'234'567'890'123'466'789;
+  ASSERT_EQ(TrainRows(FormatRow(kId, "1")).value().applied_row_count, 1);
+  const auto copy_id = static_cast<size_t>(std::stod(RoundId(std::to_string(kId))));
+  EXPECT_EQ(TrainRows(FormatRow(copy_id, "1")).value().applied_row_count, 1);
+}
+
 TEST_F(RoundedValuesTest, SingleRoundedIdIsRefusedInEitherOrderAndWithinAFile) {
   const std::vector<std::pair<std::string, std::string>> id_pairs = {
       {"4111222233334441", "4111222233334440"},

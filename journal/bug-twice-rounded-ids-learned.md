@@ -1,0 +1,12 @@
+# Ids that a spreadsheet and then a float64 had rounded were learned again
+
+- **Found by** a model that read `train`.
+- **Symptom.** A spreadsheet turns 1234567890123466789 into 1234567890123460000, and a float64 turns that into 1234567890123460096. A whole file of such ids was learned beside its original.
+- **Cause.** The second rounding replaces the zeros by which the first is found, and its float64 is not the original's.
+- **Fix.** The rule on the column also counts an id that is the float64 of a 15-digit one, the nearest or that of pandas. Its evidence is the chance of that among ids that are all float64 values, as snowflake ids are:
+  1.3 digits near 1.2e18, instead of 4. So the thresholds of the rule, and thus the order of its false refusals, stay.
+- **Test.** `CopyWithFloatsOfFifteenDigitIdsIsRefused`. `OrdinaryIdsDoNotLookRounded` and `RandomAndSnowflakeIdsAreLearned` pass unchanged.
+- **Cost.** One more conversion for each id that is a float64 value; not measured.
+- **Open.** Near 1.2e18, that takes 4 such ids in a file of their own, or 16 consecutive ones among exact ids (`KnownIssueSingleFloatOfAFifteenDigitIdIsLearned`). Giving a single one the keys of its 15-digit id was rejected on paper:
+  5% of the snowflake ids of that size have that form, and each would be refused beside an equal row of the next worker, whose id is 4,096 higher.
+  In the other order, the zeros remain, so the column shows them. A single id is then missed only if its float64 is below the 15-digit prefix, and the spreadsheet truncates.
