@@ -1,7 +1,7 @@
 # Ids that a spreadsheet and then a float64 had rounded were learned again
 
-- **Found by** a model that read `train`.
-- **Symptom.** A spreadsheet turns 1234567890123466789 into 1234567890123460000, and a float64 turns that into 1234567890123460096. A whole file of such ids was learned beside its original.
+- **Found by** a model. It was a known issue without a test of its own.
+- **Symptom.** A spreadsheet turns 1234567890123466789 into 1234567890123460000, and a float64 turns that into 1234567890123460096. Of 100 such rows, `train` named only 4 as copies, and it learned all of them if their values had changed too.
 - **Cause.** The second rounding replaces the zeros by which the first is found, and its float64 is not the original's.
 - **Fix.** The rule on the column also counts an id that is the float64 of a 15-digit one, the nearest or that of pandas. Its evidence is the chance of that among ids that are all float64 values, as snowflake ids are:
   1.3 digits near 1.2e18, instead of 4. So the thresholds of the rule, and thus the order of its false refusals, stay.

@@ -115,6 +115,18 @@ TEST_F(SourceProofTest, KnownIssueCorrectionForTheSameFileWithoutIdsIsIgnored) {
   EXPECT_EQ(TrainPaths({path}, {.statements = {"learned-rows=10"}}).value().applied_row_count, 0);
 }
 
+TEST_F(SourceProofTest, KnownIssueCorrectedTimeWithoutIdsIsIgnored) {
+  ASSERT_EQ(Train("a.csv", Slice(events, 0, 30)), OkStatus());
+  const std::string path = WriteFile("b.csv", Slice(events, 20, 100));
+  const auto count_applied_rows = [&](size_t last_index) {
+    const std::string statement = fmt::format("learned-until={}", events[last_index].time);
+    const TrainOptions options = {.time_column = "time", .statements = {statement}};
+    return TrainPaths({path}, options).value().applied_row_count;
+  };
+  ASSERT_EQ(count_applied_rows(49), 50);
+  EXPECT_EQ(count_applied_rows(29), 0);  // The model lacks 20 rows.
+}
+
 TEST_F(SourceProofTest, RepeatedStatementKeepsItsRows) {
   ASSERT_EQ(Train("a.csv", Slice(events, 0, 50)), OkStatus());
   const std::string statement = fmt::format("learned-until={}", events[49].time);
