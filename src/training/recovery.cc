@@ -58,7 +58,12 @@ bool Recovery::Supervise(const wire::Record& head) {
   UpdateUnverifiedSteps();
   needs_local_resume_ = false;
   if (NeedsUnverifiedRecord(head)) return false;
-  if (has_partial_replay_diverged_) return StartRestore(head);
+  if (std::exchange(has_partial_replay_diverged_, false)) {
+    // The corrupt process may have ended, so only the record of this suspicion outlasts a restore.
+    InheritUnverifiedSteps();
+    ReturnToHead(head);
+    return true;
+  }
   const std::vector<PartitionId> uncovered = replicas_.ListUncoveredPartitions();
   if (uncovered.empty()) {
     detail_.clear();
@@ -250,7 +255,7 @@ bool Recovery::StartRestore(const wire::Record& head) {
   const wire::Checkpoint& fallback = head.previous_checkpoint();
   std::vector checkpoints = {head.checkpoint(), fallback};
   // Only the fallback is known to precede the steps that corrupt memory has affected.
-  if (has_unverified_steps() || has_partial_replay_diverged_) std::ranges::reverse(checkpoints);
+  if (has_unverified_steps()) std::ranges::reverse(checkpoints);
   const bool needs_fallback = NeedsFallback(head);
   if (needs_fallback) checkpoints.pop_back();
   UpdateWorkingDiskTimes();
@@ -420,7 +425,13 @@ StatusOr<bool> Recovery::AcceptStep(const model::ModelSettings& settings,
   }
   if (replayed.digest() == record.digest()) return true;
   has_partial_replay_diverged_ = !held_versions_.empty();
-  if (has_partial_replay_diverged_) return false;
+  if (has_partial_replay_diverged_) {
+    environment_.Log(runtime::Severity::kWarning,
+                     fmt::format("a partial replay of version {} gave digest {:016x}, but {:016x} "
+                                 "was committed, so the log must be replayed",
+                                 record.version(), replayed.digest(), record.digest()));
+    return false;
+  }
   environment_.Log(
       runtime::Severity::kWarning,
       fmt::format("replaying version {} gave digest {:016x}, but {:016x} was committed; "

@@ -265,6 +265,63 @@ TEST_P(UnavailableFallbackTest, NewestCheckpointIsUsedOnlyOnceThatLossIsAccepted
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UnavailableFallbackTest, testing::Range<uint64_t>(0, 2));
 
+// The corrupt process ends before its scan, so the only evidence is that the partial replay on the
+// lagging server 2 diverges. The other servers return with a checkpoint of the wrong step.
+class DivergedPartialReplayTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    run_.scheduler.RunFor(3s);
+    run_.TrainBatches(10);
+    run_.scheduler.RunFor(3s);
+    run_.TrainBatches(6);  // A partial replay starts at no state that precedes the fallback.
+    run_.cluster.set_interceptor([](NodeId, NodeId receiver, wire::Envelope& message) {
+      return receiver != NodeId(2) || !(message.has_shard_delta() || message.has_delta_reply());
+    });
+    CorruptUntilAWrongStepCommits(run_, NodeId(1));
+    ASSERT_FALSE(run_.HasReferenceDigest());
+    const uint64_t wrong_version = run_.cluster.decision().record().state().version();
+    run_.cluster.Kill(NodeId(1), Crash::kProcess, 30s);
+    ASSERT_TRUE(run_.scheduler.RunUntil(
+        [&] { return run_.cluster.decision().record().checkpoint().version() >= wrong_version; },
+        5s));
+    run_.cluster.Kill(NodeId(0), Crash::kProcess, 10s);
+    run_.cluster.set_interceptor(nullptr);
+    run_.WaitForLine(kDivergenceMessage);
+    ASSERT_EQ(run_.log.CountLines("in the servers' memory"), 1);
+    ASSERT_EQ(run_.log.CountLines(kSuspicionMessage), 0);
+  }
+
+  void ExpectCorrection() {
+    run_.scheduler.RunFor(30s);
+    EXPECT_TRUE(run_.HasReferenceDigest());
+    EXPECT_FALSE(run_.cluster.decision().record().has_unverified_steps());
+    const size_t recovery_count = run_.log.CountLines(kRecoveryMessage);
+    run_.TrainBatches(5);
+    EXPECT_TRUE(run_.HasReferenceDigest());
+    EXPECT_EQ(run_.log.CountLines(kRecoveryMessage), recovery_count);
+    EXPECT_EQ(run_.scheduler.failure(), "");
+  }
+
+  UncheckedRun run_{GetParam(),
+                    MakeSmallDenseModel(GetParam()),
+                    {.partition_count = 1, .checkpoint_interval = 20ms}};
+};
+
+TEST_P(DivergedPartialReplayTest, UninterruptedRestoreKeepsNoWrongGradients) { ExpectCorrection(); }
+
+TEST_P(DivergedPartialReplayTest, LossOfTheReplayingServerKeepsNoWrongGradients) {
+  run_.cluster.Kill(NodeId(2), Crash::kProcess, 15s);
+  ExpectCorrection();
+}
+
+TEST_P(DivergedPartialReplayTest, LossOfTheCoordinatorKeepsNoWrongGradients) {
+  run_.cluster.Kill(NodeId(2), Crash::kProcess, 15s);
+  run_.cluster.Kill(run_.cluster.GetCoordinator(), Crash::kProcess, 1s);
+  ExpectCorrection();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DivergedPartialReplayTest, testing::Range<uint64_t>(0, 2));
+
 // No step can commit in such a group, but the record of the suspicion must.
 TEST(MemoryCorruptionTest, SuspicionOfASoleReplicaIsCommittedBeforeTheReplay) {
   UncheckedRun run(0, MakeSmallDenseModel(0),
