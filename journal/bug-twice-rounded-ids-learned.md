@@ -6,6 +6,8 @@
 - **Fix.** The rule on the column also counts an id that is the float64 of a 15-digit one, the nearest or that of pandas. Its evidence is the chance of that among ids that are all float64 values, as snowflake ids are:
   1.3 digits near 1.2e18, instead of 4. So the thresholds of the rule, and thus the order of its false refusals, stay.
 - **Test.** `CopyWithFloatsOfFifteenDigitIdsIsRefused`. `OrdinaryIdsDoNotLookRounded` and `RandomAndSnowflakeIdsAreLearned` pass unchanged.
+- **A regression.** Another model found that this refused 5 of 83 files of snowflake ids with times of whole minutes, which are equal modulo 10,000 and so pass or fail that test together.
+  An id with the last three digits of the previous such id is now no evidence (`SnowflakeIdsOfWholeMinutesAreLearned`).
 - **Cost.** One more conversion for each id that is a float64 value; not measured.
 - **Open.** Near 1.2e18, that takes 4 such ids in a file of their own, or 16 consecutive ones among exact ids (`KnownIssueSingleFloatOfAFifteenDigitIdIsLearned`). Giving a single one the keys of its 15-digit id was rejected on paper:
   5% of the snowflake ids of that size have that form, and each would be refused beside an equal row of the next worker, whose id is 4,096 higher.

@@ -253,6 +253,7 @@ std::vector<std::string> Float32Id::ListOriginals() const {
 std::optional<uint64_t> FindRoundedRun(std::span<const LongId> file_ids) {
   RegularRunFinder runs;
   LongId previous_id;
+  std::optional<uint64_t> previous_remainder;
   for (uint64_t index = 0; index < file_ids.size(); ++index) {
     const LongId& id = file_ids[index];
     // A repeated row is no further evidence.
@@ -260,6 +261,9 @@ std::optional<uint64_t> FindRoundedRun(std::span<const LongId> file_ids) {
     if (id.may_be_rounded()) {
       runs.AddRegularId(index, id.suffix_size);
     } else if (IsFloatOfRoundedId(id)) {
+      // Nor are equal last digits, which snowflake ids of whole minutes have.
+      const uint64_t remainder = id.low_bits % 1000;
+      if (std::exchange(previous_remainder, remainder) == remainder) continue;
       // Exact ids may all be float64 values, as snowflake ids are. Two of those match each prefix.
       const double spacing = id.nearest_float - std::nextafter(id.nearest_float, 0.0);
       runs.AddRegularId(index, id.suffix_size - std::log10(2 * spacing));

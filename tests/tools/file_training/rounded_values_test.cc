@@ -98,6 +98,14 @@ TEST_F(RoundedValuesTest, CopyWithFloatsOfFifteenDigitIdsIsRefused) {
   EXPECT_EQ(service.GetAppliedLogits().size(), 300);
 }
 
+TEST_F(RoundedValuesTest, SnowflakeIdsOfWholeMinutesAreLearned) {
+  std::string text;
+  for (size_t minute = 0; minute < 100; ++minute) {
+    text += FormatRow(742'687'277'185'449'984 + (60'000 * minute << 22), "1");
+  }
+  EXPECT_EQ(TrainRows(text).value().applied_row_count, 100);
+}
+
 // An expected failure: it asserts that one event is learned twice.
 TEST_F(RoundedValuesTest, KnownIssueSingleFloatOfAFifteenDigitIdIsLearned) {
   constexpr size_t kId = 1'234'567'890'123'466'789;
