@@ -1,10 +1,14 @@
 """Scores with a wrong age, and labels that are not learned."""
 
 import contextlib
+import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness.faketime import build_faketime_preload
+from harness.feed_traffic import generate_rows, write_rows
+from harness.processes import run_neurocut
 from harness.workload import PROBE_ROWS, make_batch
 from known_issue import check_promise, known_issue
 
@@ -74,3 +78,19 @@ def test_first_batch_is_learned_like_a_later_one(start_cluster):
     first_gap, later_gap = logit_gaps
     assert later_gap > 0.1
     check_promise(first_gap > later_gap / 2, f"the logits differ by {first_gap}, not {later_gap}")
+
+
+@pytest.mark.manual
+def test_train_keeps_the_order_at_a_limit_that_it_derives(start_cluster, tmp_path):
+    """The derived limit is 150 frauds. It depends on timing."""
+    rows = generate_rows(random.Random(1), 8000)
+    for index, row in enumerate(rows):
+        row["fraud"] = int(index % 20 == 0 or 5000 <= index < 5151)
+    path = write_rows(tmp_path / "rows.jsonl", rows)
+    model_text = run_neurocut("draft", path, label="fraud").stdout.split("[guards]")[0]
+    limited, lifted = start_cluster(model_text), start_cluster(model_text)
+    lifted.run_client("guards", "set", max_positive_run=0)
+    lifted.run_client("train", path, label="fraud", keep_order=True)
+    result = limited.run_client("train", path, label="fraud", keep_order=True, check=False)
+    digests = {cluster.get_gateway().get_status()["digest"] for cluster in (limited, lifted)}
+    check_promise(result.returncode != 0 or len(digests) == 1, "it learned another order")
