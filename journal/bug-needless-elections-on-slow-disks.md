@@ -14,6 +14,6 @@ Three of the four failures already had the first fix. Ten runs with only the fir
 
 **Tests.** `ElectionTriggerTest.NewLeaderRestartsTheTimeoutBeforeItsTermShows` and `SilenceTimeoutTest`.
 
-**Cost.** With fsyncs of over 100 ms, a failed leader is replaced later: by 1.2 s with 500 ms.
+**Cost.** With fsyncs of over 100 ms, a failed leader is replaced later: by 1.2 s with 500 ms. With 200 ms and one paused controller, another model measured a median score gap of 1.3 s instead of 0.8 s, in 55 to 60 pauses of each build.
 
 **Still open.** With pauses of 2.6 s instead of 2 s and the first fix, the first batch took over 10 s in 1 of 24 runs. Commits of over 2 s also make the coordinator change, which costs 2 to 3 s more on such disks.
