@@ -76,7 +76,9 @@ TEST(ExportTest, AsksTheViewBeforeManySilentServers) {
     servers.resize(servers.size() - 2);
     for (const NodeId server : servers) run.cluster.Kill(server, Crash::kProcess, 1h);
     run.scheduler.RunFor(3s);
-    ExpectExportedVersion(run, CallExport(run, {}).value());
+    const wire::ExportReply start = CallExport(run, {}).value();
+    run.scheduler.RunFor(1s);
+    ExpectExportedVersion(run, start);
     for (const NodeId server : servers) run.cluster.Start(server);
   };
   RunScenario({.partition_count = 1, .replica_count = 24}, run_scenario, /*default_seed_count=*/1);
