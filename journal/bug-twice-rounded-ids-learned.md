@@ -8,6 +8,7 @@
 - **Test.** `CopyWithFloatsOfFifteenDigitIdsIsRefused`. `OrdinaryIdsDoNotLookRounded` and `RandomAndSnowflakeIdsAreLearned` pass unchanged.
 - **A regression.** Another model found that this refused 5 of 83 files of snowflake ids with times of whole minutes, which are equal modulo 10,000 and so pass or fail that test together.
   An id with the last three digits of the previous such id is now no evidence (`SnowflakeIdsOfWholeMinutesAreLearned`).
+  So a twice-rounded copy of such a file passes at any length, as before the fix: it looks like the exact one (`KnownIssueFloatsWithEqualLastDigitsAreLearned`). So do floats from 2^116 on, whose low 64 bits are 0.
 - **Cost.** One more conversion for each id that is a float64 value; not measured.
 - **Open.** Near 1.2e18, that takes 4 such ids in a file of their own, or 16 consecutive ones among exact ids (`KnownIssueSingleFloatOfAFifteenDigitIdIsLearned`). Giving a single one the keys of its 15-digit id was rejected on paper:
   5% of the snowflake ids of that size have that form, and each would be refused beside an equal row of the next worker, whose id is 4,096 higher.

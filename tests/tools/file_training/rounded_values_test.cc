@@ -106,6 +106,19 @@ TEST_F(RoundedValuesTest, SnowflakeIdsOfWholeMinutesAreLearned) {
   EXPECT_EQ(TrainRows(text).value().applied_row_count, 100);
 }
 
+// An expected failure: it asserts that 100 events are learned twice.
+TEST_F(RoundedValuesTest, KnownIssueFloatsWithEqualLastDigitsAreLearned) {
+  std::string original_text;
+  std::string copy_text;
+  for (size_t minute = 0; minute < 100; ++minute) {
+    const size_t id = 1'234'567'890'123'466'789 + (60'000 * minute << 22);
+    original_text += FormatRow(id, "1");
+    copy_text += FormatRow(static_cast<size_t>(std::stod(RoundId(std::to_string(id)))), "1");
+  }
+  ASSERT_EQ(TrainRows(original_text).value().applied_row_count, 100);
+  EXPECT_EQ(TrainRows(copy_text).value().applied_row_count, 100);
+}
+
 // An expected failure: it asserts that one event is learned twice.
 TEST_F(RoundedValuesTest, KnownIssueSingleFloatOfAFifteenDigitIdIsLearned) {
   constexpr size_t kId = 1'234'567'890'123'466'789;
